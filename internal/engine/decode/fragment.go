@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"maps"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -35,12 +36,13 @@ func (j *fragmentJoiner) readJoined(tile timeline.Tile) *flow.Packets {
 }
 
 // collectFragments returns fragments, which are those of tile, after the earlier ones of their datagrams. It goes beyond
-// packet.MaxUnorderedFragmentSpan only for a datagram whose last fragment lies in tile, until the first one or the end of the coverage.
+// packet.MaxUnorderedFragmentSpan only for a datagram whose last fragment lies in tile, until the first one, the end of the coverage,
+// or a tile with more bytes between the same addresses than the datagram lacks. The link is then not slow, and an earlier fragment has a reused id.
 func (j *fragmentJoiner) collectFragments(tile timeline.Tile, fragments packet.Frames) packet.Frames {
-	lacksStart := map[packet.DatagramKey]bool{}
+	lacksStart := map[packet.DatagramKey]int{} // the offset of the last fragment
 	for i := range fragments {
 		if identity := packet.IdentifyFragment(&fragments[i]); identity.IsLast {
-			lacksStart[identity.DatagramKey] = true
+			lacksStart[identity.DatagramKey] = identity.Offset
 		}
 	}
 	var collected packet.Frames // latest first
@@ -55,12 +57,15 @@ func (j *fragmentJoiner) collectFragments(tile timeline.Tile, fragments packet.F
 			if len(lacksStart) > 0 {
 				identity = packet.IdentifyFragment(&earlier.Fragments[i])
 			}
-			if isNear || lacksStart[identity.DatagramKey] {
+			if isNear || lacksStart[identity.DatagramKey] > 0 {
 				collected = append(collected, earlier.Fragments[i])
 			}
 			if identity.IsFirst {
 				delete(lacksStart, identity.DatagramKey)
 			}
+		}
+		if distance > 0 {
+			maps.DeleteFunc(lacksStart, func(key packet.DatagramKey, offset int) bool { return exceedsPayloadSize(earlier, key, offset) })
 		}
 		if !isNear && len(earlier.Missing) > 0 {
 			break
@@ -68,6 +73,27 @@ func (j *fragmentJoiner) collectFragments(tile timeline.Tile, fragments packet.F
 	}
 	slices.Reverse(collected)
 	return collected
+}
+
+// exceedsPayloadSize reports whether packets hold over size payload bytes from the source of key to its destination.
+func exceedsPayloadSize(packets *flow.Packets, key packet.DatagramKey, size int) bool {
+	source, destination := key.GetAddresses()
+	for i := range packets.Connections {
+		connection, direction := &packets.Connections[i], flow.Outbound
+		from, to := connection.Flow.Source.Addr(), connection.Flow.Destination.Addr()
+		if from != source {
+			from, to, direction = to, from, flow.Inbound
+		}
+		if from != source || to != destination {
+			continue
+		}
+		for index := range connection.Segments[direction] {
+			if size -= len(connection.GetPayload(&connection.Segments[direction][index])); size < 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // joinFragments returns packets, which are those of tile, with the segments that its fragments complete.

@@ -2,6 +2,7 @@ package packet
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ const (
 	maxPendingDatagrams = 256
 	maxFragmentCount    = 1024 // per datagram, duplicates included
 	// MaxUnorderedFragmentSpan is the time from the first fragment of a datagram within which the others may have any order. A later one
-	// must continue the received bytes, so that a datagram that lost a fragment absorbs no later one with the same id.
+	// must continue the received bytes, precede the completion of any later datagram between its addresses, and match the UDP checksum,
+	// so that a datagram that lost a fragment absorbs no later one with the same id.
 	MaxUnorderedFragmentSpan = int64(2 * time.Second)
 	// MaxFragmentSpan is the longest time from the first fragment of a datagram to its last: the reassembly timeout of Linux.
 	MaxFragmentSpan = int64(30 * time.Second)
@@ -33,10 +35,18 @@ type DatagramKey struct {
 	id        uint32
 }
 
+// GetAddresses returns the source and the destination of the datagram.
+func (k DatagramKey) GetAddresses() (source, destination netip.Addr) {
+	source, _ = netip.AddrFromSlice([]byte(k.addresses[:len(k.addresses)/2]))
+	destination, _ = netip.AddrFromSlice([]byte(k.addresses[len(k.addresses)/2:]))
+	return source, destination
+}
+
 // FragmentIdentity describes one IP fragment.
 type FragmentIdentity struct {
 	DatagramKey
 	IsFirst, IsLast bool
+	Offset          int
 }
 
 // IdentifyFragment describes frame, for which Parser.DatagramNumber is not 0.
@@ -52,6 +62,7 @@ type datagram struct {
 	number        uint64 // see Parser.DatagramNumber
 	firstTime     int64
 	fragmentCount int
+	isOvertaken   bool             // a later datagram between the same addresses is complete
 	length        int              // 0 until the last fragment has arrived
 	received      []timeline.Range // on the wire
 	captured      []timeline.Range // valid in data
@@ -67,7 +78,7 @@ func (p *Parser) parseFragment(header fragmentHeader, addresses []byte, rest lay
 	}
 	key := DatagramKey{string(addresses), header.protocol, header.id}
 	if p.identity != nil {
-		*p.identity = FragmentIdentity{key, header.offset == 0, header.isLast}
+		*p.identity = FragmentIdentity{key, header.offset == 0, header.isLast, header.offset}
 		return Fragment
 	}
 	index := p.findDatagram(key, header.offset)
@@ -82,15 +93,27 @@ func (p *Parser) parseFragment(header fragmentHeader, addresses []byte, rest lay
 		return Fragment
 	}
 	p.datagrams = slices.Delete(p.datagrams, index, index+1)
+	for _, earlier := range p.datagrams[:index] {
+		earlier.isOvertaken = earlier.isOvertaken || earlier.addresses == key.addresses
+	}
 	whole := layer{data: pending.data[:getPrefixLength(pending.captured)]}.limitLength(pending.length)
+	if p.frameTime-pending.firstTime > MaxUnorderedFragmentSpan && header.protocol == UDP && hasInvalidUDPChecksum(addresses, whole) {
+		return Fragment
+	}
 	return p.parseIPPayload(header.protocol, addresses, whole, result)
+}
+
+// hasInvalidUDPChecksum reports whether whole, a reassembled UDP datagram, is uncut and has a checksum that does not match it.
+func hasInvalidUDPChecksum(addresses []byte, whole layer) bool {
+	return len(whole.data) == whole.length && whole.length >= UDPHeaderSize && sumWords(whole.data[UDPHeaderSize-2:UDPHeaderSize]) != 0 &&
+		(sumWords(addresses)+int64(UDP)+int64(whole.length)+sumWords(whole.data))%0xffff != 0
 }
 
 // findDatagram returns the index of the datagram of the fragment at offset, which it adds if necessary.
 func (p *Parser) findDatagram(key DatagramKey, offset int) int {
 	p.datagrams = slices.DeleteFunc(p.datagrams, func(d *datagram) bool {
 		age := p.frameTime - d.firstTime
-		return age > MaxFragmentSpan || age > MaxUnorderedFragmentSpan && d.DatagramKey == key && !d.isContinuedAt(offset)
+		return age > MaxFragmentSpan || age > MaxUnorderedFragmentSpan && d.DatagramKey == key && (d.isOvertaken || !d.isContinuedAt(offset))
 	})
 	if index := slices.IndexFunc(p.datagrams, func(d *datagram) bool { return d.DatagramKey == key }); index >= 0 {
 		return index
