@@ -22,3 +22,11 @@ The rule was also too strict: an empty `dump.pcap` beside dated files, or `dump-
 Requiring only successive numbers, as the case suggests, would accept `ens33` and `ens34`.
 
 **Test.** `TestUnreadableFileIsAnErrorUnlessItContinuesARotation` has 13 more rows, and failed before. **Left.** `eth-0` and `eth-1` equal a rotation. An empty `d10.pcap` beside only `d9.pcap` is an error.
+
+## More spellings of a time
+
+An independent tester (a model) of inputs found `inputs-empty-rotated-file-is-refused`, a regression of the comparison by token: the empty newest file of `tcpdump -G` was an error with `%H%M`, `%H.%M.%S`, `%Y/%m/%d/%H` and `%Hh%Mm`.
+
+**Fix.** `nameTime` knows the last three. Four digits may also be a port, so they count only if both names are valid times whose distance is whole hours or divides an hour. Any two valid times would accept `port-1433` and `port-1521`.
+
+**Test.** `TestUnreadableFileIsAnErrorUnlessItContinuesARotation` has 9 more rows, of which 6 failed before. The case holds. **Left.** `vlan-1000` and `vlan-1100` equal a rotation.

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"kilntrace/internal/base/input"
 )
@@ -15,7 +16,8 @@ var (
 	// nameSuffix matches the extensions of a capture, with the counter of tcpdump -C.
 	nameSuffix = regexp.MustCompile(`(?i)\.(?:pcap|pcapng|cap)\.?\d*(?:\.\w+)?$`)
 	// nameTime matches a date or a time in a name, with the counter of dumpcap.
-	nameTime = regexp.MustCompile(`_\d{5}_\d{14}|(?:\d{4}[-_.]\d\d[-_.]\d\d|\d{6,}|(?:\b|_)\d\d(?:[-_:]\d\d)+\b)(?:T?[-_:]?\d\d)*Z?`)
+	nameTime = regexp.MustCompile(`_\d{5}_\d{14}|\d\dh\d\d(?:m(?:\d\ds?)?)?|(?:^|[-_/T])\d\d\.\d\d\.\d\d$|` +
+		`(?:\d{4}[-_./]\d\d[-_./]\d\d|\d{6,}|(?:\b|_)\d\d(?:[-_:]\d\d)+\b)(?:T?[-_:./]?\d\d(?:h\d\dm?(?:\d\ds)?)?)*Z?`)
 	// nameToken matches a word or a number. A number after a letter or an address's dot names an interface, as in ens33 or bond0.100.
 	nameToken = regexp.MustCompile(`(\pL*)(\d+(?:\.\d+)*)|\pL+`)
 )
@@ -61,7 +63,7 @@ func continuesRotation(name, other, previous []string) bool {
 		if !isRotated {
 			constant = append(constant, token)
 		}
-		isMatch = isMatch && (name[index] == token || areSuccessive(name[index], token) ||
+		isMatch = isMatch && (name[index] == token || areSuccessive(name[index], token) || isNextClockTime(name[index], token) ||
 			isRotated && getNumberPrefix(name[index]) == getNumberPrefix(token))
 	}
 	return isMatch || slices.Equal(name, constant)
@@ -75,4 +77,13 @@ func areSuccessive(a, b string) bool {
 	first, firstErr := strconv.Atoi(a)
 	second, secondErr := strconv.Atoi(b)
 	return firstErr == nil && secondErr == nil && max(first-second, second-first) == 1
+}
+
+// isNextClockTime reports whether the tokens next and previous are times as HHMM, and next is later by whole hours or a divisor of an hour.
+func isNextClockTime(next, previous string) bool {
+	const layout, day = "1504", 24 * time.Hour
+	end, endErr := time.Parse(layout, next)
+	start, startErr := time.Parse(layout, previous)
+	period := (end.Sub(start) + day) % day
+	return endErr == nil && startErr == nil && (period%time.Hour == 0 || time.Hour%period == 0)
 }
