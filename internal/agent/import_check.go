@@ -45,9 +45,9 @@ func (i *importer) checkHost(ctx context.Context, description api.HostDescriptio
 	// The capture of a peer holds packets of the host too, but only those that the two exchanged. Beside packets with a second
 	// peer, a minority of foreign ones is what a switch floods.
 	for _, peer := range counts.peers {
-		if count := counts.foreign[peer]; 2*count > counts.total || len(counts.peers) == 1 && counts.hasThirdParty(peer) {
+		if count := counts.foreign[peer]; 2*count > counts.total || len(counts.peers) == 1 && counts.hasThirdParty(peer) && !counts.handshakes.isRemote(peer) {
 			return input.Errorf("%[2]d of %[3]d packets are between %[1]v and hosts other than %[4]q, so this is a capture of %[1]v, "+
-				"or of a standby that has used that address; %[5]s", peer, count, counts.total, i.Host, forceAdvice)
+				"or of a standby that has used that address, unless the deployment lacks an address of %[4]q; %[5]s", peer, count, counts.total, i.Host, forceAdvice)
 		}
 	}
 	return nil
@@ -101,6 +101,7 @@ type addressCounts struct {
 	// foreignSent holds the number of those by their source, and sendsDatagrams the sources of those that are UDP.
 	foreignSent    map[netip.Addr]int
 	sendsDatagrams map[netip.Addr]bool
+	handshakes     *handshakeTracker
 }
 
 // hasThirdParty reports whether peer has foreign packets as in its own capture. A switch floods only one direction of a TCP connection.
@@ -112,6 +113,7 @@ func countAddresses(
 	ctx context.Context, recording *capture.Recording, span timeline.Range, ownAddresses []netip.Addr,
 ) (addressCounts, error) {
 	counts := addressCounts{foreign: map[netip.Addr]int{}, foreignSent: map[netip.Addr]int{}, sendsDatagrams: map[netip.Addr]bool{}}
+	counts.handshakes = newHandshakeTracker()
 	peers, isOwn := map[netip.Addr]bool{}, map[netip.Addr]bool{}
 	for _, address := range ownAddresses {
 		isOwn[normalizeEndpoint(netip.AddrPortFrom(address, 0)).Addr()] = true
@@ -127,6 +129,7 @@ func countAddresses(
 			if !parser.Parse(&frames[index], &parsed) {
 				continue
 			}
+			counts.handshakes.addPacket(frames[index].Time, &parsed)
 			switch source, destination := parsed.Source.Addr(), parsed.Destination.Addr(); {
 			case isOwn[source]:
 				peers[destination] = true

@@ -28,6 +28,11 @@ func importDatagrams(t *testing.T, address string, pairs ...[2]byte) error {
 		frames = append(frames, capturetest.BuildFrame(t, ethernet, capturetest.NewIPv4(pair[0], pair[1], layers.IPProtocolUDP),
 			&layers.UDP{SrcPort: 7000, DstPort: 7000}))
 	}
+	return importCheckedFrames(t, address, frames)
+}
+
+// importCheckedFrames imports frames as the capture of a host with the given address.
+func importCheckedFrames(t *testing.T, address string, frames []capture.Packet) error {
 	recording, err := capture.OpenRecording(capturetest.WriteFile(t, filepath.Join(t.TempDir(), "a.pcap"), capturetest.EncodePcap(t, frames)))
 	requireNoError(t, err)
 	defer recording.Close()
@@ -74,4 +79,34 @@ func TestImportRefusesTheCaptureOfTheSolePeer(t *testing.T) {
 	}
 	requireNoError(t, importDatagrams(t, "198.51.100.4", [2]byte{4, 3}, [2]byte{3, 4}, [2]byte{9, 3}))
 	requireNoError(t, importDatagrams(t, "198.51.100.4", append(pairs, [2]byte{4, 8})...)) // a switch has flooded one datagram
+}
+
+func TestHandshakesTellASecondAddressFromAThirdHost(t *testing.T) {
+	const peer, roundTrip, responseTime = 3, 200_000, 20_000
+	for _, isPeerClient := range []bool{true, false} {
+		for _, isTapAtPeer := range []bool{true, false} {
+			var frames []capture.Packet
+			for index, other := range []byte{4, 4, 9} {
+				ends, delays := [2]byte{other, peer}, [3]int64{0, responseTime, responseTime + roundTrip}
+				if isPeerClient {
+					ends = [2]byte{peer, other}
+				}
+				if isPeerClient == isTapAtPeer {
+					delays[1] = roundTrip
+				}
+				ports := [2]layers.TCPPort{layers.TCPPort(40000 + index), 8080}
+				for step, delay := range delays {
+					side := step % 2
+					frame := capturetest.BuildFrame(t, capturetest.NewEthernet(ends[side], ends[1-side], layers.EthernetTypeIPv4),
+						capturetest.NewIPv4(ends[side], ends[1-side], layers.IPProtocolTCP),
+						&layers.TCP{SrcPort: ports[side], DstPort: ports[1-side], SYN: step < 2, ACK: step > 0})
+					frame.Time += int64(index)*10*roundTrip + delay
+					frames = append(frames, frame)
+				}
+			}
+			if err := importCheckedFrames(t, "198.51.100.4", frames); (err != nil) != isTapAtPeer {
+				t.Errorf("isPeerClient %t and isTapAtPeer %t give the error %v, expected one only for a tap at the peer", isPeerClient, isTapAtPeer, err)
+			}
+		}
+	}
 }
