@@ -9,6 +9,7 @@ var openCases = []openCase{
 	{bug: "killed-hidden-callee", name: "solver-killed-optional-callee-blames-caller"},
 	{bug: "live-metric", name: "followup-live-metric-blames-waiting-callers", isRace: true},
 	{bug: "long-calls", name: "round3/known-52-wrong-outcome-at-decoder-limits"},
+	{bug: "moved-grpc-server", name: "inputs-old-grpc-connection-loses-its-calls"},
 	{bug: "moved-times", name: "round5/known-clock-offset-exceeds-uncertainty"},
 	{bug: "peer-capture", name: "clients-import-accepts-capture-of-sole-peer", isRace: true},
 	{bug: "stopped-agents", name: "round5/known-stopped-agent-taints-other-traces", isRace: true},
