@@ -49,3 +49,8 @@ These failed before: `TestOwnFailureIsACandidateBesideAnAssumedFailureOfAHiddenC
 
 `solver-killed-optional-callee-blames-caller` is no regression, and still fails: 153 of 232 causes are confident and wrong. With 64 neighbors on each side in place of 16, 85 were. A window of 750 ms with 27% of failures says
 little against the 10% that a burst of ordinary faults may have.
+
+## The fix made an outcome depend on the tile grid
+
+The full test suite then failed on wire variant 64906: a call was `host_unreachable` under one grid and `timeout` under another. Three parts of the fix were disabled in turn, and only the extra tiles of a failed run mattered.
+They went into `Window.HostTiles`, which also decides about pauses. They are now `Window.CallTiles`, which only the test for a silent receiver reads. The variant and `solver-unsent-call-blames-reachable-host` hold. No independent tester has seen this change.

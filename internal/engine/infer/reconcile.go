@@ -24,13 +24,12 @@ func (a *assembly) reconcileParts() (partialRun, error) {
 	if err != nil {
 		return partialRun{}, err
 	}
-	hostTiles = append(hostTiles, firstTiles...)
 	blocks, err := a.listMemberBlocks()
 	if err != nil {
 		return partialRun{}, err
 	}
 	host := a.mergeDisturbances()
-	parsed := a.solver.parseAgain(host, a.members, hostContext{hostTiles, blocks}, host.Programs[a.parts[0].moves[0].program.Index], waitBeams, delay.Congested)
+	parsed := a.solver.parseAgain(host, a.members, hostContext{tiles: hostTiles, callTiles: slices.Concat(hostTiles, firstTiles), blocks: blocks}, host.Programs[a.parts[0].moves[0].program.Index], waitBeams, delay.Congested)
 	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
 		return parsed, nil
 	}
@@ -186,8 +185,9 @@ func mayHaveTimedOut(call *move, reply *wire.Event) bool {
 
 // hostContext is what a run that is parsed alone shares with the others of its host.
 type hostContext struct {
-	tiles  [][]wire.Event // as lattice.Window.HostTiles
-	blocks []wire.Block
+	tiles     [][]wire.Event // as lattice.Window.HostTiles
+	callTiles [][]wire.Event // as lattice.Window.CallTiles
+	blocks    []wire.Block
 }
 
 // parseAgain finds the best path of root through exactly the given messages, for a run that is quiet, that no
@@ -209,7 +209,7 @@ func (s *Solver) parseAgain(
 	p := s.acquireProblem(1)
 	defer s.problems.Put(p)
 	p.fillWindowWithEvents(host, span, events)
-	p.window.HostTiles, p.window.Blocks = context.tiles, context.blocks
+	p.window.HostTiles, p.window.CallTiles, p.window.Blocks = context.tiles, context.callTiles, context.blocks
 	p.resetForWindow(span, span, visibility)
 	for index, event := range p.window.Events {
 		isTrigger := !event.Source.Outbound && event.Source.Kind != wire.KindReply

@@ -63,9 +63,9 @@ func (b *Builder) writeToSilentPeers(at *sendInstruction, states, result []state
 	return result
 }
 
-// hasOtherCall reports whether HostTiles has a call to receiver after start.
+// hasOtherCall reports whether CallTiles has a call to receiver after start.
 func (w *Window) hasOtherCall(receiver deployment.ComponentIndex, start delay.Ticks) bool {
-	for _, events := range w.HostTiles {
+	for _, events := range w.CallTiles {
 		for index := len(events) - 1; index >= 0 && w.ToTicks(events[index].Time) > start; index-- {
 			if event := &events[index]; event.Outbound && event.Kind == wire.KindCall && event.To == receiver {
 				return true

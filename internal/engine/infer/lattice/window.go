@@ -46,6 +46,8 @@ type Window struct {
 	Unmatched []*wire.Event
 	// HostTiles holds whole tiles of the host if Events is only one run, whose silences are then not those of a process.
 	HostTiles [][]wire.Event
+	// CallTiles holds more such tiles, which show only the receivers that other runs have reached. They do not decide about a pause.
+	CallTiles [][]wire.Event
 	// Blocks holds the blocked flows of the host. It must be set before Finish.
 	Blocks []wire.Block
 	// WriteEstimates holds those of the queued calls and events whose backlogs are aligned. It must be set before Finish.
@@ -76,7 +78,7 @@ func (w *Window) Reset(library *program.Library, host *program.Host, core timeli
 	w.Host = host
 	w.Origin = alignOrigin(core.Start)
 	w.pauses, w.hasConfirmedPause = w.pauses[:0], false
-	w.HostTiles, w.Blocks, w.WriteEstimates = nil, nil, nil
+	w.HostTiles, w.CallTiles, w.Blocks, w.WriteEstimates = nil, nil, nil, nil
 	w.Interrupt()
 	w.Horizon = w.ToTicks(horizon)
 	w.Events = slices.Grow(w.Events[:0], eventCount)
