@@ -21,16 +21,16 @@ const (
 	// maxGrowth bounds the factor by which the cost of a scenario grows when its scale doubles.
 	maxGrowth       = 2.5
 	countedPackages = "kilntrace/internal/engine/...,kilntrace/internal/base/timeline"
-	// scenarioVariable holds the name and the scale for TestScenario.
+	// scenarioVariable holds the name and the scale for runScenario.
 	scenarioVariable = "KILNTRACE_GROWTH_SCENARIO"
 )
 
-// TestScenario is the child process of TestCostGrowsLinearly.
-func TestScenario(t *testing.T) {
+// runScenario is the child process of TestCostGrowsLinearly.
+func runScenario(t *testing.T, setting string) {
 	var name string
 	var scale int
-	if _, err := fmt.Sscan(os.Getenv(scenarioVariable), &name, &scale); err != nil {
-		t.Skip("only TestCostGrowsLinearly runs this")
+	if _, err := fmt.Sscan(setting, &name, &scale); err != nil {
+		t.Fatalf("%s is %q: %v", scenarioVariable, setting, err)
 	}
 	run := scenarios[name](t, scale)
 	var before, after runtime.MemStats
@@ -49,7 +49,7 @@ type cost struct {
 
 func measureCost(t *testing.T, program, name string, scale int) (measured cost) {
 	profile := filepath.Join(t.TempDir(), "profile")
-	command := exec.CommandContext(t.Context(), program, "-test.run=^TestScenario$", "-test.coverprofile="+profile)
+	command := exec.CommandContext(t.Context(), program, "-test.run=^TestCostGrowsLinearly$", "-test.coverprofile="+profile)
 	command.Env = append(os.Environ(), fmt.Sprintf("%s=%s %d", scenarioVariable, name, scale), "GOMAXPROCS=1")
 	output, err := command.CombinedOutput()
 	match := regexp.MustCompile(`allocated (\d+)`).FindSubmatch(output)
@@ -73,6 +73,10 @@ func measureCost(t *testing.T, program, name string, scale int) (measured cost) 
 }
 
 func TestCostGrowsLinearly(t *testing.T) {
+	if setting := os.Getenv(scenarioVariable); setting != "" {
+		runScenario(t, setting)
+		return
+	}
 	program := filepath.Join(t.TempDir(), "growth.test")
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", program, "-covermode=count", "-coverpkg="+countedPackages, ".").CombinedOutput()
 	if err != nil {
