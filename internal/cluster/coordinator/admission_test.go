@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"kilntrace/internal/base/schedule"
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
 )
@@ -170,11 +169,10 @@ func TestEveryRefusalOfASustainedOverloadComesWithinASecond(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			result = newSimulatedCollector(1).runLoad(t, 240, interval, withCost(time.Second, 0))
 		})
-		testutil.ExpectFailure(t, "10.5", func(t testing.TB) {
-			if count := countAbove(result.refused, time.Second); count > 0 {
-				t.Errorf("at intervals of %v, %d of %d refusals came after over 1 s", interval, count, len(result.refused))
-			}
-		})
+		if count := countAbove(result.refused, time.Second); count > 0 || len(result.timedOut) > 0 {
+			t.Errorf("at intervals of %v, %d of %d refusals came after over 1 s, and %d queries timed out", interval, count,
+				len(result.refused), len(result.timedOut))
+		}
 	}
 }
 

@@ -99,7 +99,7 @@ func (e *execution) answerQuery(ctx context.Context) (*trace.Answer, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	describeAgents(answer.Missing, e.pending)
+	answer.Missing = describeAgents(answer.Missing, e.pending)
 	return answer, nil
 }
 

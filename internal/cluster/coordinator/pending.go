@@ -92,10 +92,11 @@ func convertPending(engine *query.Engine, pending []api.PendingRange, limits awa
 	return converted
 }
 
-// describeAgents states in each range of missing that is not flushed whether its agent is late or silent.
-func describeAgents(missing []trace.Missing, pending []api.PendingRange) {
+// describeAgents returns missing, in which each range that is not flushed states whether its agent is late or silent. Ranges
+// that differed only in their details are merged.
+func describeAgents(missing []trace.Missing, pending []api.PendingRange) []trace.Missing {
 	if len(missing) == 0 || len(pending) == 0 {
-		return
+		return missing
 	}
 	isRunning, alternatives := map[string]bool{}, map[string]string{}
 	for _, next := range pending {
@@ -104,13 +105,24 @@ func describeAgents(missing []trace.Missing, pending []api.PendingRange) {
 		}
 		isRunning[next.Host] = isRunning[next.Host] || !next.IsSilent()
 	}
-	for index := range missing {
-		switch absent := &missing[index]; {
-		case absent.Reason != string(timeline.NotFlushed):
+	described := parseMissing(missing)
+	for index := range described {
+		switch absent := &described[index]; {
+		case absent.Reason != timeline.NotFlushed:
 		case isRunning[absent.Host]:
 			absent.Detail = lateAgentDetail
 		default:
 			absent.Detail = silentAgentDetail + alternatives[absent.Host]
 		}
 	}
+	return trace.ConvertMissing(timeline.NormalizeMissing(described))
+}
+
+// parseMissing is the inverse of trace.ConvertMissing.
+func parseMissing(missing []trace.Missing) (parsed []timeline.Missing) {
+	for _, absent := range missing {
+		span := timeline.Range{Start: int64(absent.Start), End: int64(absent.End)}
+		parsed = append(parsed, timeline.Missing{Host: absent.Host, Range: span, Reason: timeline.Reason(absent.Reason), Detail: absent.Detail})
+	}
+	return parsed
 }

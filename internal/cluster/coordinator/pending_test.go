@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,19 +47,29 @@ func TestQueryWaitsOnlyForAnImminentUpload(t *testing.T) {
 
 func TestAnswerSaysWhetherAnAgentIsLateOrSilent(t *testing.T) {
 	notFlushed := string(timeline.NotFlushed)
-	missing := []trace.Missing{{Host: "late", Reason: notFlushed}, {Host: "silent", Reason: notFlushed},
-		{Host: "late", Reason: string(timeline.Unavailable)}, {Host: "ambiguous", Reason: notFlushed}}
+	missing := []trace.Missing{{Host: "ambiguous", Reason: notFlushed}, {Host: "late", Reason: notFlushed},
+		{Host: "late", Reason: string(timeline.Unavailable)}, {Host: "silent", Reason: notFlushed}}
 	const end = trace.Time(time.Minute)
 	for index := range missing {
 		missing[index].End = end
 	}
 	ambiguous := newPendingRange("ambiguous", 0, time.Minute)
 	ambiguous.Reason, ambiguous.Detail = timeline.NotFlushed, "alternative"
-	describeAgents(missing,
+	missing = describeAgents(missing,
 		[]api.PendingRange{newPendingRange("late", 0, time.Second), newPendingRange("silent", 0, time.Minute), ambiguous})
-	for index, expected := range []string{lateAgentDetail, silentAgentDetail, "", silentAgentDetail + "; or alternative"} {
+	for index, expected := range []string{silentAgentDetail + "; or alternative", lateAgentDetail, "", silentAgentDetail} {
 		if missing[index].Detail != expected || missing[index].End != end {
 			t.Errorf("range %+v, expected the detail %q and the end %s", missing[index], expected, end)
 		}
+	}
+}
+
+func TestRangesThatGetTheSameDetailAreMerged(t *testing.T) {
+	notFlushed := string(timeline.NotFlushed)
+	missing := describeAgents([]trace.Missing{
+		{Host: "late", Start: 10, End: 30, Reason: notFlushed, Detail: "of the source"}, {Host: "late", Start: 20, End: 40, Reason: notFlushed},
+	}, []api.PendingRange{newPendingRange("late", 0, time.Second)})
+	if expected := []trace.Missing{{Host: "late", Start: 10, End: 40, Reason: notFlushed, Detail: lateAgentDetail}}; !slices.Equal(missing, expected) {
+		t.Errorf("ranges %+v, expected %+v", missing, expected)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/base/schedule"
@@ -37,6 +38,10 @@ type ticket struct {
 	maxTileCount int64
 	mayReduce    bool // the client takes the causes in place of a refusal
 
+	// These are read while admitCost holds the mutex and waits.
+	isCommitted, isLarge atomic.Bool   // see admission.startSlowQuery
+	attemptTime          time.Duration // the total of the attempts that have ended
+
 	mutex                   wait.RWMutex // guards the rest
 	class                   costClass    // the least that the query needs
 	isReduced, awaitsAgents bool
@@ -53,6 +58,7 @@ type ticket struct {
 
 // newTicket assumes that each of collectorCount collectors has this one's core count.
 func (a *admission) newTicket(collectorCount int) *ticket {
+	a.resetIfIdle()
 	return &ticket{admission: a, maxTileCount: int64(collectorCount * runtime.GOMAXPROCS(0) * maxTilesPerCore)}
 }
 
@@ -68,7 +74,7 @@ func (t *ticket) getForm() queryForm {
 	defer t.mutex.Unlock()
 	t.awaitsAgents = t.awaitsAgents || t.isSaturated()
 	isReducing, isMediumFull := t.getPressure()
-	form := queryForm{schedule.SmallQuery, t.isReduced, t.awaitsAgents, isMediumFull && !t.isReduced}
+	form := queryForm{schedule.SmallQuery, t.isReduced, t.awaitsAgents, isMediumFull && (!t.isReduced || t.hasSlowBacklog())}
 	if t.class > smallClass || t.mayReduce && isReducing { // whole traces then take only the time that causes leave
 		form.priority = schedule.LargeQuery
 	}
@@ -95,15 +101,44 @@ func (t *ticket) runAttempt(ctx context.Context, getFreshness func() freshness, 
 			t.reviewAttempt(getFreshness(), time.Since(start), hasDeadline && time.Until(deadline) < reductionReserve)
 		}
 	}()
+	finishSlow := t.scheduleDecision(ctx)
 	defer func() {
 		if err != nil && context.Cause(ctx) != nil {
 			err = context.Cause(ctx)
 		}
 		t.restart(nil)
 		<-watched
-		t.finishAttempt(time.Since(start), err)
+		err = t.finishAttempt(time.Since(start), err, finishSlow(err == nil))
 	}()
 	return work(ctx)
+}
+
+// scheduleDecision calls startSlowQuery once the attempts have taken decisionTime, and cancels ctx with its refusal. The
+// caller calls finish at the end of the attempt.
+func (t *ticket) scheduleDecision(ctx context.Context) (finish func(isAnswered bool) (isRefused bool)) {
+	var isStarted bool
+	var refusal error
+	decided, cancel := make(chan struct{}), t.restart
+	timer := time.AfterFunc(decisionTime-t.attemptTime, func() {
+		defer close(decided)
+		deadline, hasDeadline := ctx.Deadline()
+		if !hasDeadline || t.isLarge.Load() {
+			return
+		}
+		var isCommitted bool
+		if isCommitted, refusal = t.startSlowQuery(deadline, t.isCommitted.Load()); refusal != nil {
+			cancel(refusal)
+		}
+		isStarted = refusal == nil
+		t.isCommitted.Store(isCommitted)
+	})
+	return func(isAnswered bool) bool {
+		if !timer.Stop() {
+			<-decided
+		}
+		t.finishQuery(isStarted, isAnswered)
+		return refusal != nil && !isAnswered
+	}
 }
 
 // reviewAttempt restarts an attempt that has run for duration in a cheaper form, if it competes with others or is very slow.
@@ -126,9 +161,15 @@ func (t *ticket) reduceQuery() {
 	t.restart(errRestart)
 }
 
-func (t *ticket) finishAttempt(duration time.Duration, err error) {
+// finishAttempt returns err, or errRestart if the causes can replace a query that startSlowQuery has refused.
+func (t *ticket) finishAttempt(duration time.Duration, err error, isRefused bool) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.attemptTime += duration
+	if isRefused && t.isWhole {
+		t.isReduced, err = true, errRestart
+		t.isCommitted.Store(true)
+	}
 	if t.isWhole {
 		t.isWhole = false
 		t.finishWhole(duration, t.isReduced)
@@ -143,6 +184,7 @@ func (t *ticket) finishAttempt(duration time.Duration, err error) {
 	if t.isReduced && t.mayReduce {
 		t.mayReduce, t.class = false, smallClass
 	}
+	return err
 }
 
 func (t *ticket) classifyCost(cost query.Cost) costClass {
@@ -172,7 +214,8 @@ func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
 	}
 	if class := max(t.classifyCost(cost), t.class); !t.hasPermit || class > t.class {
 		t.releaseClass()
-		if err := t.acquirePermit(ctx, class, t.hasHeld[class]); err != nil && t.isWhole && ctx.Err() == nil && class > smallClass {
+		t.isLarge.Store(class == largeClass)
+		if err := t.acquirePermit(ctx, class, t.hasHeld[class], &t.isCommitted); err != nil && t.isWhole && ctx.Err() == nil && class > smallClass {
 			t.reduceQuery()
 			return errRestart
 		} else if err != nil {
