@@ -119,7 +119,7 @@ func (r *reader) readRecentBlocks(tile timeline.Tile) []wire.Block {
 		var history blocked.History
 		tile, isHole := last, false
 		for uncoveredCount := 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
-			blocks, missing, isUncovered := r.readBlocks(tile)
+			blocks, missing, isUncovered := r.readEarlierBlocks(tile, last)
 			history.AddEarlierTile(blocks, tile, last, func(outbound wire.Flow) bool { return r.hasConnection(outbound, tile+1, last) })
 			r.missing, isHole = append(r.missing, selectUnreadableWithHoles(missing)...), slices.ContainsFunc(missing, timeline.Missing.IsHole)
 			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered && !isHole)

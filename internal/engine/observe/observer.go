@@ -19,6 +19,7 @@
 //	pairing      for every other reply, its call or the loss that explains its absence
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
+//	slot blocks  the blocks and the absent coverage of the tiles of one slot
 //	recent blocks  those of the tiles in which a flow that is still blocked can have had its last packet
 //	packet times, reception gap  for how long the host has sent without receiving anything
 //
@@ -66,6 +67,7 @@ const (
 	pairingStage
 	lossStage
 	observationStage
+	slotBlockStage
 	recentBlockStage
 	packetTimeStage
 	receptionGapStage

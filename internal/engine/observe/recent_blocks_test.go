@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
@@ -32,6 +34,33 @@ func TestHoleHidesABlockOnlyUntilItsNextRetransmission(t *testing.T) {
 			if isNamed := len(missing) > 0; err != nil || isNamed != (age < hiddenTime) {
 				t.Errorf("%v after a hole of %v, the search names %v, with the error %v", age, length, missing, err)
 			}
+		}
+	}
+}
+
+// lookupCountingStore counts the calls of Memoize, with those within a computation.
+type lookupCountingStore struct {
+	*observe.MemoryStore
+	lookupCount *int
+}
+
+func (s lookupCountingStore) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
+	*s.lookupCount++
+	return s.MemoryStore.Memoize(key, func(observe.Store) (observe.Result, error) { return compute(s) })
+}
+
+func TestSearchForBlocksReadsOneResultForEachEarlierSlot(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 100, Seed: 1, ProfileMessages: 5000})
+	observer := observe.NewObserver(w.Model)
+	store := lookupCountingStore{observe.NewMemoryStore(t.Context(), observer, idleSourceWithHole{}), new(int)}
+	const maxLookupCount = int(flow.MaxBackoff/timeline.SlotLength) + 40
+	first := timeline.TileAt(int64(1000 * time.Second))
+	for tile := first; tile < first+20; tile++ {
+		*store.lookupCount = 0
+		_, _, err := observer.ListRecentBlocks(store, 0, tile)
+		testutil.NoError(t, err)
+		if tile > first && *store.lookupCount > maxLookupCount {
+			t.Errorf("the search from tile %d makes %d lookups, expected at most %d", tile, *store.lookupCount, maxLookupCount)
 		}
 	}
 }
