@@ -3,3 +3,36 @@
 ## The question for separate machines
 
 On one machine the collectors share the cores with the senders, and calls between them are free. Three things need separate machines: in which phase a query and a pass wait at 600 hosts, whether four collectors carry the healthy site, and whether 15 collectors answer a storm better than 8. The smallest cluster that answers this has two senders, one client and 15 collectors, of eight cores each.
+
+An earlier pass over this work reached 62 to 74% in a storm on 24 cores, but its commits failed CI and were not kept. Its figures are of code that no longer exists, and stand nowhere else in the project.
+
+## Before: `7b392ee0`
+
+600 hosts at 1.5M messages/s (unused seed 103001), with mutual TLS, and 20 failure queries a second for 40 s. Each column is one run, on shared virtual machines whose network tunnels use their cores. No answer had a violation.
+The limit is 2.2 cores for the healthy site and 3.5 for the storm: the least work of each stage for a message (decode 160 ns, observe 120, solve 340, ingest 690, the rest 130), estimated and not measured. For a query it is 10 ms: a few round trips and 50 tiles.
+
+| | healthy, 4 collectors | storm, 8 | storm, 15 |
+|---|--:|--:|--:|
+| Cores used (limit) | 20.3 (2.2) | 41.5 (3.5) | 67.3 (3.5) |
+| Right within 1 s; with partial answers | 97.2%; 98.1% | 18.8%; 53.3% | 13.7%; 33.0% |
+| Refused | 0 | 3% | 15% |
+| A query: typical; slowest 1% (limit 10 ms) | 91 ms; 1.1 s | 818 ms; 9.0 s | 2.0 s; 9.1 s |
+| Its mean phases in ms: admission; catalog; selection; traces | under 3; under 3; 45; 148 | 110; 26; 475; 1,120 | 42; 13; 1,750; 1,870 |
+| Longest lag of the deltas, s: half of the machines; 90%; the last | 2.0; 4.0; 4.0 | 4.2; 20.8; 20.8 | 4.5; 24.5; 25.5 |
+| The same for the decisions | 4.2; 10.2; 10.2 | 12.0; 24.5; 24.5 | 13.5; 22.2; 26.2 |
+| Lag of the search index, s | 88 | 118 | 116 |
+| Tiles skipped, of 2,400 a second | 224 | 1,635 | 705 |
+| Hedged calls a second | 6 | 61 | 316 |
+| Cores of a machine: computing | 4.4-4.8 | 3.2-5.5 | 1.4-5.0 |
+| In the kernel, mostly sending | 1.1-1.2 | 1.1-1.3 | 0.6-1.4 |
+| Waiting for the disk | 0.1 | 0-0.1 | 0-0.1 |
+| Idle | 1.3-1.9 | 0.7-1.3 | 0.5-1.7 |
+| Workers held: deltas; decisions; reads of peers; queries; backfill | 9.2; 8.5; 2.9; 4.1; 0.4 | 23.3; 16.9; 7.7; 12.6; 0.3 | 27.0; 32.5; 16.1; 28.7; 1.3 |
+| Largest collector, GiB | 3.6 | 4.5 | 4.2 |
+| Steal of each collector, cores | 0.4, 0.2, 0.3, 0.8 | 0.5, 0.3, 0.3, 1.4, 2.4, 0.2, 2.8, 0.0 | 0.6, 0.5, 0.3, 2.3, 5.2, 1.8, 3.2, 0.1, 1.6, 0.9, 0.4, 0.6, 1.6, 1.1, 2.2 |
+| Steal of the senders and the client | 0.5, 0.1, 0.1 | 0.1, 1.5, 0.1 | 0.3, 0.7, 0.0 |
+
+**Why the last were last.** In the storm the machines are busy, not waiting: they hold more workers than they get cores. The longest lags are on collectors that own a hot host or lose cores to other tenants, and they keep their hosts.
+With 15 collectors the same work takes 26 more cores, and five times as many calls are hedged.
+
+A first run on 15 collectors is left out, since a starved sender delivered only part of its packets. It still shows how a late sender ends: 81% of the queries were refused, and they had spent two fifths of their wait on that sender's agents.

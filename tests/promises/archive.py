@@ -36,14 +36,14 @@ class ArchiveSchedule(Schedule):
 
     def start_s3_server(self) -> None:
         os.environ.update(AWS_ACCESS_KEY_ID="test-access-key", AWS_SECRET_ACCESS_KEY="test-secret-key", AWS_SESSION_TOKEN="",
-                          AWS_REGION="us-east-1", AWS_ENDPOINT_URL_S3=f"http://10.77.0.1:{S3_PORT}")
+                          AWS_REGION="us-east-1", AWS_ENDPOINT_URL_S3=f"http://198.18.0.1:{S3_PORT}")
         os.chdir(self.archive_directory)  # for the server's Unix sockets
         self.s3_server = self.cluster.start_process("weed", [
-            "weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.ip.bind=10.77.0.1", f"-s3.port={S3_PORT}",
+            "weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.ip.bind=198.18.0.1", f"-s3.port={S3_PORT}",
             "-s3.port.iceberg=0", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=64", "-volume.minFreeSpace=10MiB",
             "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"])
         wait_until(lambda: subprocess.run(["curl", "-fsm5", "--noproxy", "*", "-XPUT", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "test-access-key:test-secret-key",
-                                           f"http://10.77.0.1:{S3_PORT}/evidence"], check=False, capture_output=True).returncode == 0, "the bucket is created")
+                                           f"http://198.18.0.1:{S3_PORT}/evidence"], check=False, capture_output=True).returncode == 0, "the bucket is created")
 
     def list_objects(self) -> list[Path]:
         return sorted(self.archive_directory.glob("segments/**/*.v1"))

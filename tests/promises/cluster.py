@@ -31,7 +31,7 @@ class Collector:
     def __init__(self, cluster: "Cluster", index: int, zone: str | None):
         """A zone of None is the tiebreaker."""
         self.cluster, self.zone, self.name = cluster, zone, f"collector-{index}"
-        self.ip_address = f"10.77.0.{10 + index}"
+        self.ip_address = f"198.18.0.{10 + index}"
         self.address = f"{self.ip_address}:{PORT}"
         self.data_directory = cluster.directory / self.name
         self.process = None
@@ -58,7 +58,7 @@ class Collector:
 
     def destroy(self) -> None:
         """Silences the machine, so that its connections get no reset, and deletes its disk."""
-        self.drop_packets_from(["10.77.0.0/24"])
+        self.drop_packets_from(["198.18.0.0/24"])
         self.kill()
         shutil.rmtree(self.data_directory)
 
@@ -81,7 +81,7 @@ class Cluster:
         self.processes, self.history = {}, []
         self.history_lock, self.history_file = threading.Lock(), (directory / "history.jsonl").open("w")
         self.tls_contexts, self.accepts_server_list = {}, True
-        run_shell("ip link set lo up && ip link add bridge0 type bridge && ip address add 10.77.0.1/24 dev bridge0 && ip link set bridge0 up")
+        run_shell("ip link set lo up && ip link add bridge0 type bridge && ip address add 198.18.0.1/24 dev bridge0 && ip link set bridge0 up")
 
     @property
     def addresses(self) -> str:

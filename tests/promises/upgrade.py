@@ -59,7 +59,7 @@ class UpgradeSchedule(Schedule):
         """Cuts the earlier agents off until their capture has ended."""
         self.begin_fault("agent-outage", self.cluster.collectors)
         for collector in self.cluster.collectors:
-            collector.drop_packets_from(["10.77.0.1"])
+            collector.drop_packets_from(["198.18.0.1"])
 
     def replace_agents(self, agents: dict) -> None:
         for agent in agents.values():
