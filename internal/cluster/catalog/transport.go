@@ -43,6 +43,8 @@ type transport struct {
 	bulkClient       *api.Client // for payloads above maxControlSize
 	requests         chan raft.RPC
 	processHeartbeat atomic.Pointer[func(raft.RPC)] // set while Raft is created
+	// pendingServer is the server that Raft is adding to its configuration, or whose address it is replacing.
+	pendingServer atomic.Pointer[raft.Server]
 }
 
 func (t *transport) Consumer() <-chan raft.RPC { return t.requests }
@@ -98,6 +100,10 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, 
 	}
 	for node := t.catalog.raft.Load(); ; {
 		err := t.callPeer(id, address, path, payloadSize, request, response)
+		// After a success, the library reads its record of the follower without the lock under which it replaces the address.
+		if pending := t.pendingServer.Load(); pending != nil && pending.ID == id && pending.Address != address && !isHeartbeat(request) {
+			return fmt.Errorf("collector %s has moved from %s to %s", id, address, pending.Address)
+		}
 		if err == nil || !wait.Sleep(t.catalog.lifetime, retryInterval) || node == nil || node.State() != raft.Leader ||
 			t.catalog.log.getTerm() != request.Term || !slices.ContainsFunc(t.catalog.listServers(), isTarget) {
 			return err

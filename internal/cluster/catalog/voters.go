@@ -178,6 +178,8 @@ func (c *Catalog) executeChange(ctx context.Context, change serverChange) error 
 	address := raft.ServerAddress(change.member.Address)
 	switch change.action {
 	case addNonvoter:
+		c.transport.pendingServer.Store(&raft.Server{ID: id, Address: address})
+		defer c.transport.pendingServer.Store(nil)
 		return waitForFuture(ctx, node.AddNonvoter(id, address, 0, rpcTimeout))
 	case promoteVoter:
 		return waitForFuture(ctx, node.AddVoter(id, address, 0, rpcTimeout))
