@@ -182,7 +182,8 @@ type Packets struct {
 
 	index flowIndex
 	// peers is parallel to Connections, or nil. It saves SelectPeer a cache miss for each connection.
-	peers []deployment.HostIndex
+	peers    []deployment.HostIndex
+	runTable runTable // only from ParseWindow
 }
 
 // anyPeer stands in Packets.peers for a connection that sends to a multicast group.
@@ -252,15 +253,15 @@ func (p *Packets) IteratePeers() iter.Seq[deployment.HostIndex] {
 	}
 }
 
-// IterateExchange yields the connections with peer, and those that send to a multicast group.
-func (p *Packets) IterateExchange(peer deployment.HostIndex) iter.Seq[*Connection] {
-	return func(yield func(*Connection) bool) {
+// IterateExchange yields the indexes of the connections with peer, and of those that send to a multicast group.
+func (p *Packets) IterateExchange(peer deployment.HostIndex) iter.Seq[int] {
+	return func(yield func(int) bool) {
 		peers := p.peers
 		if peers == nil {
 			peers = listPeers(p.Connections)
 		}
 		for i, other := range peers {
-			if (other == peer || other == anyPeer) && !yield(&p.Connections[i]) {
+			if (other == peer || other == anyPeer) && !yield(i) {
 				return
 			}
 		}
@@ -270,8 +271,8 @@ func (p *Packets) IterateExchange(peer deployment.HostIndex) iter.Seq[*Connectio
 // SelectPeer returns the connections that IterateExchange yields, and the coverage of p.
 func (p *Packets) SelectPeer(peer deployment.HostIndex) *Packets {
 	var connections []Connection
-	for connection := range p.IterateExchange(peer) {
-		connections = append(connections, *connection)
+	for index := range p.IterateExchange(peer) {
+		connections = append(connections, p.Connections[index])
 	}
 	selected := NewPackets(connections)
 	selected.Missing = p.Missing
@@ -302,7 +303,7 @@ func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 // Size returns the approximate memory use of p in bytes.
 func (p *Packets) Size() int {
 	size := int(unsafe.Sizeof(*p)) + len(p.Connections)*int(unsafe.Sizeof(Connection{})+4*unsafe.Sizeof(p.index[0])) +
-		cap(p.Runs)*int(unsafe.Sizeof(Run{}))
+		(cap(p.Runs)+cap(p.runTable.runs))*int(unsafe.Sizeof(Run{}))
 	for i := range p.Connections {
 		size += p.Connections[i].Size()
 	}

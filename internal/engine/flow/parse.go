@@ -29,6 +29,7 @@ type windowParser struct {
 	segments      []Segment           // the storage of VisitWindow
 	cursors       []streamCursor      // by route.getStream
 	datagramRows  []Segment           // the buffer of numberDatagrams
+	runs          []Run               // the buffer of newRunTable
 }
 
 // connectionBuilder is what ParseWindow needs to fill a Connection.
@@ -63,6 +64,7 @@ func ParseWindow(classifier Classifier, host deployment.HostIndex, window captur
 	packets := w.getPackets(window)
 	packets.Connections, packets.index = slices.Clone(w.connections), slices.Clone(w.index)
 	packets.peers = listPeers(w.connections)
+	packets.runTable, w.runs = newRunTable(w.connections, w.runs)
 	packets.Fragments = w.table.ListIncompleteFragments()
 	w.copyPayloads(packets.Connections)
 	if c := w.counters; c.UnrelatedPacketCount+c.UnknownPeerCount+c.CutPacketCount+c.UndecodedByteCount > 0 {
@@ -236,7 +238,7 @@ func (w *windowParser) finishConnection(index int) {
 	connection, builder := &w.connections[index], &w.builders[index]
 	connection.payloads = w.table.Payloads
 	for direction := range DirectionCount {
-		cursor := &w.cursors[route{connection: int32(index), direction: direction}.getStream()]
+		cursor := &w.cursors[getStream(index, direction)]
 		connection.Segments[direction] = w.segments[cursor.next-cursor.rowCount : cursor.next : cursor.next]
 		if builder.numberer == nil {
 			connection.payloadSize += cursor.payloadSize

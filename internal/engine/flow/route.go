@@ -16,7 +16,11 @@ type route struct {
 }
 
 // getStream numbers the directions of the connections.
-func (r route) getStream() int { return int(r.connection)*int(DirectionCount) + int(r.direction) }
+func getStream(connectionIndex int, direction Direction) int {
+	return connectionIndex*int(DirectionCount) + int(direction)
+}
+
+func (r route) getStream() int { return getStream(int(r.connection), r.direction) }
 
 const (
 	unrelatedFlow   = -1

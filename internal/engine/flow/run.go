@@ -1,6 +1,8 @@
 package flow
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"kilntrace/internal/base/timeline"
@@ -41,28 +43,87 @@ func (c *Connection) DigestDatagram(segment *Segment) uint32 {
 
 // AppendRuns appends the runs of c, which lies in tile, to runs.
 func (c *Connection) AppendRuns(runs []Run, tile timeline.Tile) []Run {
-	middle := tile.Range().Widen(-RunMargin)
-	for direction, segments := range c.Segments {
-		var run *Run
-		var partEnd int64
-		for i := range segments {
-			segment := &segments[i]
-			if !segment.HasContent() {
-				continue
-			}
-			start := segment.GetControlStart()
-			if run == nil || segment.Time >= partEnd || start != run.End || segment.Flags&packet.RST != 0 {
-				runs = append(runs, Run{FirstTime: segment.Time, Flow: c.Flow, Start: start, Direction: Direction(direction)})
-				run, partEnd = &runs[len(runs)-1], middle.End+RunMargin
-				if segment.Time < middle.Start {
-					partEnd = middle.Start
-				} else if segment.Time < middle.End {
-					partEnd = middle.End
-				}
-			}
-			run.LastTime, run.End = segment.Time, segment.GetControlEnd()
-			run.Digest += c.DigestDatagram(segment)
+	return c.appendStreamRuns(c.appendStreamRuns(runs, Inbound, tile), Outbound, tile)
+}
+
+func (c *Connection) appendStreamRuns(runs []Run, direction Direction, tile timeline.Tile) []Run {
+	middle, segments := tile.Range().Widen(-RunMargin), c.Segments[direction]
+	var run *Run
+	var partEnd int64
+	for i := range segments {
+		segment := &segments[i]
+		if !segment.HasContent() {
+			continue
 		}
+		start := segment.GetControlStart()
+		if run == nil || segment.Time >= partEnd || start != run.End || segment.Flags&packet.RST != 0 {
+			runs = append(runs, Run{FirstTime: segment.Time, Flow: c.Flow, Start: start, Direction: direction})
+			run, partEnd = &runs[len(runs)-1], middle.End+RunMargin
+			if segment.Time < middle.Start {
+				partEnd = middle.Start
+			} else if segment.Time < middle.End {
+				partEnd = middle.End
+			}
+		}
+		run.LastTime, run.End = segment.Time, segment.GetControlEnd()
+		run.Digest += c.DigestDatagram(segment)
 	}
 	return runs
+}
+
+// runTable holds the runs of the connections of one tile. ParseWindow computes it while their segments and payloads are in the
+// processor's cache, so that neither a peer's request nor the comparison with a peer's runs loads them.
+type runTable struct {
+	runs    []Run
+	streams []streamRuns // by route.getStream; nil if the table is absent
+}
+
+// streamRuns describes the runs of one direction of a connection. They start where those of the stream before it end.
+type streamRuns struct {
+	end int32 // index into runTable.runs
+	// isContiguous says that each segment starts where the one before it ends, and that their numbers do not wrap.
+	isContiguous bool
+}
+
+// newRunTable returns the table of connections. It also returns buffer, which it uses, for the next call.
+func newRunTable(connections []Connection, buffer []Run) (runTable, []Run) {
+	runs, streams := buffer[:0], make([]streamRuns, 0, int(DirectionCount)*len(connections))
+	for i := range connections {
+		c := &connections[i]
+		for direction := range DirectionCount {
+			if segments := c.Segments[direction]; len(segments) > 0 {
+				runs = c.appendStreamRuns(runs, direction, timeline.TileAt(segments[0].Time))
+			}
+			mayWrap := c.Flow.Transport != wire.TCP && c.Summary.Spaces[direction].Start != c.Summary.FirstSequences[direction]
+			streams = append(streams, streamRuns{int32(len(runs)), c.IsInOrder(direction) && !mayWrap})
+		}
+	}
+	return runTable{slices.Clone(runs), streams}, runs
+}
+
+// selectRuns returns the runs of the streams from first to last.
+func (t *runTable) selectRuns(first, last int) []Run {
+	if first == 0 {
+		return t.runs[:t.streams[last].end]
+	}
+	return t.runs[t.streams[first-1].end:t.streams[last].end]
+}
+
+// AppendRuns is Connection.AppendRuns for the connection at index.
+func (p *Packets) AppendRuns(runs []Run, index int, tile timeline.Tile) []Run {
+	if p.runTable.streams == nil {
+		return p.Connections[index].AppendRuns(runs, tile)
+	}
+	return append(runs, p.runTable.selectRuns(getStream(index, Inbound), getStream(index, Outbound))...)
+}
+
+// GetContiguousRuns returns the runs of direction of the connection at index, if p stores them, and if each starts where the
+// one before it ends, without a wrap of the numbers.
+func (p *Packets) GetContiguousRuns(index int, direction Direction) (runs []Run, found bool) {
+	if p.runTable.streams == nil {
+		return nil, false
+	}
+	stream := getStream(index, direction)
+	runs = p.runTable.selectRuns(stream, stream)
+	return runs, len(runs) == 0 || p.runTable.streams[stream].isContiguous
 }

@@ -30,7 +30,7 @@ func CompareRuns(tile timeline.Tile, own, atPeer *[3]*flow.Packets) Agreement {
 	var offsets [2]timeline.Range // the host's time less the peer's, by Direction
 	var compared timeline.Range
 	var tuple wire.Flow
-	var parts [3]*flow.Connection // of the host's end of tuple
+	var indexes [3]int // of the host's end of tuple
 	for window := tile.Range().Widen(flow.RunMargin); window != compared; {
 		for _, packets := range atPeer {
 			for i := range packets.Runs {
@@ -40,11 +40,11 @@ func CompareRuns(tile timeline.Tile, own, atPeer *[3]*flow.Packets) Agreement {
 				}
 				if run.Flow != tuple {
 					tuple = run.Flow
-					for part := range parts {
-						parts[part] = own[part].FindConnection(tuple.Reverse())
+					for part := range indexes {
+						indexes[part] = own[part].FindIndex(tuple.Reverse())
 					}
 				}
-				if !findRun(&parts, run, &offsets[run.Direction.Reverse()]) {
+				if !findRun(own, &indexes, run, &offsets[run.Direction.Reverse()]) {
 					return Undecided
 				}
 			}
@@ -76,11 +76,36 @@ func measureRadius(offsets [2]timeline.Range) (radius int64) {
 	return radius + margin
 }
 
-// findRun reports whether own holds the content of the peer's run once and in order. It adds the time differences of its ends to offsets.
-func findRun(own *[3]*flow.Connection, run *flow.Run, offsets *timeline.Range) bool {
-	next, digest, isStarted := run.Start, uint32(0), false
+// findRun reports whether the connections at indexes in own hold the content of the peer's run once and in order. It adds the time
+// differences of its ends to offsets. Usually the host's tap has the same run, and no segment is loaded.
+func findRun(own *[3]*flow.Packets, indexes *[3]int, run *flow.Run, offsets *timeline.Range) bool {
 	for part := 0; part < len(own) && run.Start != run.End; part++ {
-		connection := own[part]
+		if indexes[part] < 0 {
+			continue
+		}
+		runs, isContiguous := own[part].GetContiguousRuns(indexes[part], run.Direction.Reverse())
+		if isContiguous && (len(runs) == 0 || runs[len(runs)-1].End-runs[0].Start <= run.Start-runs[0].Start) {
+			continue
+		}
+		for i := 0; i < len(runs) && isContiguous; i++ {
+			if other := &runs[i]; other.Start == run.Start && other.End == run.End {
+				*offsets = offsets.Hull(newRangeAround(other.FirstTime-run.FirstTime, 0)).Hull(newRangeAround(other.LastTime-run.LastTime, 0))
+				return other.Digest == run.Digest
+			}
+		}
+		return scanForRun(own[part:], indexes[part:], run, offsets)
+	}
+	return false
+}
+
+// scanForRun is findRun for a run that is not empty, by the segments.
+func scanForRun(own []*flow.Packets, indexes []int, run *flow.Run, offsets *timeline.Range) bool {
+	next, digest, isStarted := run.Start, uint32(0), false
+	for part, index := range indexes {
+		if index < 0 {
+			continue
+		}
+		connection := &own[part].Connections[index]
 		segments := connection.Segments[run.Direction.Reverse()]
 		if !isStarted && len(segments) > 0 {
 			base := segments[0].GetControlStart()

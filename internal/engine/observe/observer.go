@@ -183,19 +183,21 @@ func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*flow.Pac
 		buffer.Connections, buffer.Runs = connections, runs
 		exchangeBuffers.Put(buffer)
 	}()
-	addConnection := func(connection *flow.Connection) {
-		if connection = r.removeSlowCopies(connection, request.Tile); request.SelectsRuns {
+	addConnection := func(index int) {
+		if request.SelectsRuns && !o.hasRaSTA {
+			runs = own.AppendRuns(runs, index, request.Tile)
+		} else if connection := r.removeSlowCopies(&own.Connections[index], request.Tile); request.SelectsRuns {
 			runs = connection.AppendRuns(runs, request.Tile)
 		} else {
 			connections = append(connections, *connection)
 		}
 	}
-	for connection := range own.IterateExchange(request.Peer) {
-		addConnection(connection)
+	for index := range own.IterateExchange(request.Peer) {
+		addConnection(index)
 	}
 	for i := 0; i < len(own.Connections) && o.hasSecondaryAddresses; i++ {
 		if o.mayServeConnection(request.Peer, &own.Connections[i]) {
-			addConnection(&own.Connections[i])
+			addConnection(i)
 		}
 	}
 	exchange := noPackets
