@@ -63,38 +63,71 @@ func (p *peerTap) prefetchAroundSkew() {
 	prefetchOnce(p.peer, p.peer)
 }
 
-// joinTaps calls joinTile for each of taps. Each may read further tiles of its peer, one after another. So they run as coroutines,
-// which pause before a read until all have named theirs, and the round trips are those of the slowest instead of their sum.
+// joinTaps calls joinTile for each of taps. Each may read further tiles of its peer, one after another. So each pauses before a read
+// until all have named theirs, and the round trips are those of the slowest instead of their sum.
 func (r *repair) joinTaps(taps []*peerTap) {
-	prefetcher, canPrefetch := r.store.(Prefetcher)
-	var paused []func() ([]ExchangeRequest, bool)
-	for _, tap := range taps {
-		if !canPrefetch || len(taps) == 1 {
-			tap.joinTile()
-			continue
+	joiner := &tapJoiner{repair: r, unstarted: taps}
+	if joiner.prefetcher, _ = r.store.(Prefetcher); joiner.prefetcher == nil || len(taps) <= 1 {
+		joiner.joinUnstarted(nil)
+		return
+	}
+	defer joiner.stopCoroutines()
+	for joiner.joinUnstarted(joiner.runRound); len(joiner.paused) > 0 && r.err == nil; {
+		joiner.runRound(nil)
+	}
+}
+
+// tapJoiner is the state of joinTaps. It starts a coroutine only if a tap has paused, since each needs a large stack.
+type tapJoiner struct {
+	*repair
+	prefetcher Prefetcher
+	unstarted  []*peerTap
+	paused     []func() ([]ExchangeRequest, bool) // each resumes a coroutine
+	stops      []func()
+}
+
+// joinUnstarted joins one tap after another, with pause as their peerTap.pause.
+func (j *tapJoiner) joinUnstarted(pause func([]ExchangeRequest) bool) {
+	for len(j.unstarted) > 0 {
+		tap := j.unstarted[0]
+		j.unstarted, tap.pause = j.unstarted[1:], pause
+		tap.joinTile()
+		tap.pause = nil
+	}
+}
+
+// runRound runs each tap outside the calling goroutine until it pauses or ends. It then prefetches their reads with requests, which are
+// those of the caller's tap.
+func (j *tapJoiner) runRound(requests []ExchangeRequest) (canContinue bool) {
+	callerCount := convertBool(len(requests) > 0)
+	resumeCoroutine := func(resume func() ([]ExchangeRequest, bool)) (hasEnded bool) {
+		if j.err != nil {
+			return true
 		}
+		next, isPaused := resume()
+		requests = append(requests, next...)
+		return !isPaused
+	}
+	j.paused = slices.DeleteFunc(j.paused, resumeCoroutine)
+	for len(j.unstarted) > 0 && j.err == nil {
 		resume, stop := iter.Pull(func(yield func([]ExchangeRequest) bool) {
 			stack.Grow()
-			tap.pause = yield
-			tap.joinTile()
-			tap.pause = nil
+			j.joinUnstarted(yield)
 		})
-		defer stop()
-		paused = append(paused, resume)
-	}
-	for len(paused) > 0 && r.err == nil {
-		var requests []ExchangeRequest
-		paused = slices.DeleteFunc(paused, func(resume func() ([]ExchangeRequest, bool)) bool {
-			if r.err != nil {
-				return true
-			}
-			next, isPaused := resume()
-			requests = append(requests, next...)
-			return !isPaused
-		})
-		if len(paused) > 1 {
-			prefetcher.PrefetchExchanges(requests)
+		if j.stops = append(j.stops, stop); !resumeCoroutine(resume) {
+			j.paused = append(j.paused, resume)
 		}
+	}
+	if callerCount+len(j.paused) > 1 {
+		j.prefetcher.PrefetchExchanges(requests)
+	}
+	return j.err == nil
+}
+
+func (j *tapJoiner) stopCoroutines() {
+	j.unstarted = nil
+	for _, stop := range j.stops {
+		stop()
 	}
 }
 
