@@ -32,11 +32,7 @@ func (p *Packets) AppendBinary(data []byte) ([]byte, error) {
 			data = appendIntegers(data, rejection.Time, int64(rejection.Sequence), int64(rejection.Direction))
 		}
 		data = appendSegments(appendSegments(data, connection.Segments[Inbound]), connection.Segments[Outbound])
-		for _, segments := range connection.Segments {
-			for i := range segments {
-				data = append(data, connection.GetPayload(&segments[i])...)
-			}
-		}
+		data = connection.appendPayloads(data)
 	}
 	data = appendIntegers(data, int64(len(p.Runs)))
 	previous := &Run{}

@@ -66,7 +66,7 @@ func ParseWindow(classifier Classifier, host deployment.HostIndex, window captur
 	packets.peers = listPeers(w.connections)
 	packets.runTable, w.runs = newRunTable(w.connections, w.runs)
 	packets.Fragments = w.table.ListIncompleteFragments()
-	w.copyPayloads(packets.Connections)
+	copyPayloads(packets.Connections)
 	if c := w.counters; c.UnrelatedPacketCount+c.UnknownPeerCount+c.CutPacketCount+c.UndecodedByteCount > 0 {
 		packets.Causes = classifier.DiagnoseTable(host, &w.table, w.counters, w.getKnownClassification)
 	}
@@ -122,22 +122,19 @@ func (w *windowParser) getPackets(window capture.Window) *Packets {
 	return packets
 }
 
-// copyPayloads detaches connections from w.table. One copy of all payloads is the fastest, unless many bytes
-// belong to no connection.
-func (w *windowParser) copyPayloads(connections []Connection) {
-	usedSize := 0
+// copyPayloads detaches connections from w.table. The copy is in the order of their segments, since each later step follows one
+// connection, and finds the tile outside the processor's cache.
+func copyPayloads(connections []Connection) {
+	size := 0
 	for i := range connections {
-		usedSize += connections[i].payloadSize
+		size += connections[i].payloadSize
 	}
-	if usedSize < len(w.table.Payloads)*3/4 {
-		for i := range connections {
-			connections[i].compactPayloads(0)
-		}
-		return
-	}
-	payloads := slices.Clip(slices.Clone(w.table.Payloads))
+	payloads := make([]byte, 0, size)
 	for i := range connections {
-		connections[i].payloads = payloads
+		payloads = connections[i].movePayloads(payloads)
+	}
+	for i := range connections {
+		connections[i].payloads = slices.Clip(payloads)
 	}
 }
 

@@ -35,26 +35,54 @@ func (c *Connection) Clone() Connection {
 		clone.Segments[direction] = append(make([]Segment, 0, len(segments)+spareSegmentCount), segments...)
 	}
 	clone.Summary = plainSummary{}
-	clone.compactPayloads(spareSegmentCount * (recoverySize + c.payloadSize/max(1, c.CountSegments())))
+	spareSize := spareSegmentCount * (recoverySize + c.payloadSize/max(1, c.CountSegments()))
+	clone.payloads = clone.movePayloads(make([]byte, 0, c.payloadSize+spareSize))
+	clone.payloadSize = len(clone.payloads)
 	return clone
 }
 
-// compactPayloads gives c a copy of its own payloads, with capacity for spareSize more bytes.
-func (c *Connection) compactPayloads(spareSize int) {
-	payloads := make([]byte, 0, c.payloadSize+spareSize)
+// movePayloads appends the payloads of the segments of c to payloads, and makes the segments refer to those copies. The caller must
+// set c.payloads.
+func (c *Connection) movePayloads(payloads []byte) []byte {
+	var pending byteRange // of c.payloads
 	for _, segments := range c.Segments {
 		for i := range segments {
 			segment := &segments[i]
-			end := segment.getPayloadEnd()
+			stored := byteRange{segment.payloadStart, segment.getPayloadEnd()}
 			if segment.Recovered {
-				end += recoverySize
+				stored.end += recoverySize
 			}
-			stored := c.payloads[segment.payloadStart:end]
-			segment.payloadStart = uint32(len(payloads))
-			payloads = append(payloads, stored...)
+			segment.payloadStart = uint32(len(payloads)) + pending.end - pending.start
+			payloads = c.joinPayload(payloads, &pending, stored)
 		}
 	}
-	c.payloads, c.payloadSize = payloads, len(payloads)
+	return append(payloads, c.payloads[pending.start:pending.end]...)
+}
+
+// appendPayloads appends the payloads of the segments of c to data.
+func (c *Connection) appendPayloads(data []byte) []byte {
+	var pending byteRange
+	for _, segments := range c.Segments {
+		for i := range segments {
+			data = c.joinPayload(data, &pending, byteRange{segments[i].payloadStart, segments[i].getPayloadEnd()})
+		}
+	}
+	return append(data, c.payloads[pending.start:pending.end]...)
+}
+
+type byteRange struct{ start, end uint32 }
+
+// joinPayload extends pending, a part of c.payloads that data has yet to receive, by next. If they do not adjoin, it first appends
+// pending to data.
+func (c *Connection) joinPayload(data []byte, pending *byteRange, next byteRange) []byte {
+	if next.start == next.end {
+		return data
+	}
+	if next.start != pending.end {
+		data, pending.start = append(data, c.payloads[pending.start:pending.end]...), next.start
+	}
+	pending.end = next.end
+	return data
 }
 
 // InsertRecovered inserts a copy of recovered and its payload after the segments of direction that are
