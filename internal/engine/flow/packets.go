@@ -2,7 +2,6 @@
 package flow
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -315,10 +314,27 @@ func (p *Packets) Size() int {
 
 // SelectSegments returns those of segments, which are sorted by time, that lie in span.
 func SelectSegments(segments []Segment, span timeline.Range) []Segment {
-	compareTime := func(segment Segment, time int64) int { return cmp.Compare(segment.Time, time) }
-	first, _ := slices.BinarySearchFunc(segments, span.Start, compareTime)
-	count, _ := slices.BinarySearchFunc(segments[first:], span.End, compareTime)
-	return segments[first : first+count]
+	segments = segments[CountSegmentsBefore(segments, span.Start):]
+	return segments[:CountSegmentsBefore(segments, span.End)]
+}
+
+// CountSegmentsBefore returns the number of segments, which are sorted by time, that precede time.
+func CountSegmentsBefore(segments []Segment, time int64) int {
+	if len(segments) == 0 || segments[0].Time >= time {
+		return 0
+	}
+	low, high := 1, len(segments)
+	if segments[high-1].Time < time {
+		return high
+	}
+	for low < high {
+		if middle := int(uint(low+high) / 2); segments[middle].Time < time {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
 }
 
 // IsWhole reports whether the tap holds the whole payload of s, which belongs to the stream.

@@ -148,6 +148,11 @@ func (c *Connection) IsMonotonic(direction Direction) bool {
 	return c.Summary.isMonotonic[direction] && c.IsPlain()
 }
 
+// MayWrap reports whether the numbers of the datagrams of direction can span half of their range, and so repeat. It requires IsPlain.
+func (c *Connection) MayWrap(direction Direction) bool {
+	return c.Flow.Transport != wire.TCP && c.Summary.Spaces[direction].Start != c.Summary.FirstSequences[direction]
+}
+
 // FindLowestSequence is the function with that name, for the segments of direction.
 func (c *Connection) FindLowestSequence(direction Direction) (lowest uint32, isContiguous, found bool) {
 	if c.IsInOrder(direction) {

@@ -94,8 +94,7 @@ func newRunTable(connections []Connection, buffer []Run) (runTable, []Run) {
 			if segments := c.Segments[direction]; len(segments) > 0 {
 				runs = c.appendStreamRuns(runs, direction, timeline.TileAt(segments[0].Time))
 			}
-			mayWrap := c.Flow.Transport != wire.TCP && c.Summary.Spaces[direction].Start != c.Summary.FirstSequences[direction]
-			streams = append(streams, streamRuns{int32(len(runs)), c.IsInOrder(direction) && !mayWrap})
+			streams = append(streams, streamRuns{int32(len(runs)), c.IsInOrder(direction) && !c.MayWrap(direction)})
 		}
 	}
 	return runTable{slices.Clone(runs), streams}, runs

@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"kilntrace/internal/engine/flow"
-	"kilntrace/internal/model/wire"
 )
 
 // transmissionIndex finds the segments of one direction of a connection by their sequence and acknowledgement numbers.
@@ -28,8 +27,7 @@ func newTransmissionIndex(connection *flow.Connection, direction flow.Direction)
 		return transmissionIndex{lowest: 1}
 	}
 	first, last := &segments[0], &segments[len(segments)-1]
-	// The numbers of datagrams can wrap more than once.
-	if connection.Flow.Transport != wire.TCP || !connection.IsMonotonic(direction) || last.Sequence < first.Sequence || last.Acknowledgement < first.Acknowledgement {
+	if connection.MayWrap(direction) || !connection.IsMonotonic(direction) || last.Sequence < first.Sequence || last.Acknowledgement < first.Acknowledgement {
 		segments = sortTransmissions(segments)
 	}
 	return transmissionIndex{

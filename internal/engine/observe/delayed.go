@@ -47,7 +47,7 @@ func (r *reader) completesEarlierBytes(connection *flow.Connection, tile timelin
 		isStart = isStart || events[start].ID.Flow == connection.Flow.Reverse() && uint32(events[start].ID.Sequence) == first.Sequence
 	}
 	end := first.GetEnd()
-	for i := countSegmentsBefore(sent, first.Time); i < len(sent) && isStart; i++ {
+	for i := flow.CountSegmentsBefore(sent, first.Time); i < len(sent) && isStart; i++ {
 		for ; index < len(received) && received[index].Time <= sent[i].Time; index++ {
 			end += uint32(max(flow.Subtract(received[index].GetEnd(), end), 0))
 		}

@@ -154,15 +154,21 @@ func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, til
 func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeline.Tile) bool {
 	key := getCallKey(call)
 	reference := call.Ref()
-	hasKey := func(event wire.Event) bool { return event.Kind == wire.KindReply && getCallKey(&event) == key }
 	for tile := timeline.TileAt(call.Time - ledger.GetMaxReplyLead(call)); tile <= timeline.TileAt(deadline); tile++ {
-		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
+		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !hasReply(r.decodePeerAlone(call.Peer, tile), key) {
 			continue
 		}
-		if len(r.readMessages(tile).listOrphans(key)) > 0 &&
-			slices.ContainsFunc(r.readPairing(tile).links, func(link callLink) bool {
-				return link.call != nil && *link.call == reference
-			}) {
+		if len(r.readMessages(tile).listOrphans(key)) > 0 && r.readPairing(tile).isLinked(key, reference) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasReply reports whether one of events is a reply with key.
+func hasReply(events []wire.Event, key callKey) bool {
+	for i := range events {
+		if event := &events[i]; event.CallID == key.id && event.Kind == wire.KindReply && getCallKey(event) == key {
 			return true
 		}
 	}

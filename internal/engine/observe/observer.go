@@ -124,6 +124,7 @@ type Observer struct {
 	model                           *model.Model
 	decoder                         *decode.Decoder
 	primaryHosts                    []deployment.HostIndex // by component
+	isHostCaptured                  []bool                 // by host
 	hasSecondaryAddresses, hasRaSTA bool
 	protocolsOfType                 map[wire.TypeIndex][]int32
 	// getRequirements returns, by component, the messages without which it does not succeed.
@@ -142,7 +143,12 @@ func NewObserver(m *model.Model) *Observer {
 	for i := range primaryHosts {
 		primaryHosts[i] = m.Deployment.GetComponentHost(deployment.ComponentIndex(i))
 	}
+	isHostCaptured := make([]bool, len(m.Deployment.Hosts))
+	for i := range isHostCaptured {
+		isHostCaptured[i] = m.Deployment.Hosts[i].IsCaptured()
+	}
 	return &Observer{
+		isHostCaptured:        isHostCaptured,
 		primaryHosts:          primaryHosts,
 		model:                 m,
 		decoder:               decoder,

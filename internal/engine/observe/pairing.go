@@ -46,6 +46,18 @@ func (p *pairing) Size() int {
 	return len(p.links) * int(unsafe.Sizeof(callLink{}))
 }
 
+// isLinked reports whether an orphan with key has call as its call.
+func (p *pairing) isLinked(key callKey, call wire.Ref) bool {
+	if len(p.links) == 0 {
+		return false
+	}
+	first, end := p.decoded.sortedOrphans.findKey(key)
+	return slices.ContainsFunc(p.decoded.sortedOrphans.keys[first:end], func(orphan indexedKey) bool {
+		index, _ := slices.BinarySearch(p.decoded.orphanIndexes, orphan.index)
+		return p.links[index].call != nil && *p.links[index].call == call
+	})
+}
+
 func (r *reader) readPairing(tile timeline.Tile) *pairing {
 	return readStage(r, pairingStage, tile, func(r *reader, tile timeline.Tile) *pairing {
 		decoded := r.readMessages(tile)

@@ -203,9 +203,7 @@ func (r *reader) endsSignSearch(tile timeline.Tile) bool {
 	return r.isUncovered(tile) && hasUnreadable(r.readPackets(tile).Missing) || r.err != nil
 }
 
-func (o *Observer) isCaptured(host deployment.HostIndex) bool {
-	return o.model.Deployment.Hosts[host].IsCaptured()
-}
+func (o *Observer) isCaptured(host deployment.HostIndex) bool { return o.isHostCaptured[host] }
 
 // findProtocol returns the protocol whose ports match flow, or an empty one.
 func (o *Observer) findProtocol(flow wire.Flow) *protocol.Protocol {

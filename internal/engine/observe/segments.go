@@ -1,8 +1,6 @@
 package observe
 
 import (
-	"sort"
-
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
@@ -20,10 +18,6 @@ func measureSegments(segments []flow.Segment) timeline.Range {
 		return timeline.Range{}
 	}
 	return timeline.Range{Start: segments[0].Time, End: segments[len(segments)-1].Time + 1}
-}
-
-func countSegmentsBefore(segments []flow.Segment, time int64) int {
-	return sort.Search(len(segments), func(i int) bool { return segments[i].Time >= time })
 }
 
 // readLocalConnections returns the host's packets of flow in the tiles before, at and after center.

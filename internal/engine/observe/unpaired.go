@@ -59,19 +59,24 @@ func selectEvents(events []wire.Event, indexes []int32) (selected []*wire.Event,
 	return selected, sorted
 }
 
-// selectKey returns the events that have key.
-func (e *eventsByKey) selectKey(key callKey) []*wire.Event {
-	first := sort.Search(len(e.keys), func(i int) bool {
+// findKey returns the bounds of the events that have key.
+func (e *eventsByKey) findKey(key callKey) (first, end int) {
+	first = sort.Search(len(e.keys), func(i int) bool {
 		other := &e.keys[i]
 		if other.id != key.id {
 			return other.id > key.id
 		}
 		return cmp.Or(cmp.Compare(other.caller, key.caller), cmp.Compare(other.callee, key.callee), cmp.Compare(other.peer, key.peer)) >= 0
 	})
-	end := first
-	for end < len(e.keys) && e.keys[end].callKey == key {
+	for end = first; end < len(e.keys) && e.keys[end].callKey == key; {
 		end++
 	}
+	return first, end
+}
+
+// selectKey returns the events that have key.
+func (e *eventsByKey) selectKey(key callKey) []*wire.Event {
+	first, end := e.findKey(key)
 	return e.events[first:end]
 }
 
