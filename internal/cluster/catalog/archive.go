@@ -71,6 +71,8 @@ type ArchiveUpdate struct {
 	Rewrite *ArchiveAddition `json:"rewrite,omitempty"`
 	// Fill names time of which its owner has delivered packets. Its downtime is archived again. It requires State.HasProtocol6.
 	Fill []EpochRanges `json:"fill,omitempty"`
+	// Adopt names time of which a collector has segments; see applyAdoption. It requires State.HasProtocol6.
+	Adopt []EpochRanges `json:"adopt,omitempty"`
 	// Revert, in logs of protocol 5, names time that is archived again unless it is evicted.
 	Revert      []EpochRanges `json:"revert,omitempty"`
 	BackupIndex uint64        `json:"backup_index,omitempty"`
@@ -152,7 +154,7 @@ func (h Host) GetArchivedEnd(r timeline.Range) (end int64) {
 	return end
 }
 
-// applyArchiveUpdate leaves Host.Version unchanged, except where Restore or Attach changes an owner.
+// applyArchiveUpdate leaves Host.Version unchanged, except where Restore, Attach or Adopt changes an owner.
 func (s *State) applyArchiveUpdate(update ArchiveUpdate) {
 	switch {
 	case update.Inherit != nil:
@@ -191,6 +193,9 @@ func (s *State) applyArchiveUpdate(update ArchiveUpdate) {
 			host.HostArchive = host.subtractRanges(host.ListArchivedDowntime(filled.Epoch, filled.Ranges))
 			hosts[filled.Host] = host
 		}
+	}
+	for _, stored := range update.Adopt {
+		s.applyAdoption(stored)
 	}
 	for _, reverted := range update.Revert {
 		if host, found := hosts[reverted.Host]; found {

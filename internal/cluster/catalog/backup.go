@@ -27,6 +27,13 @@ type Backup struct {
 	LiveSpans map[string]Span `json:"live_spans,omitempty"`
 	// UnarchivedSpans is, by host, the owned part of Host.Unarchived with its owners. MergeBackups omits it.
 	UnarchivedSpans map[string][]Span `json:"unarchived_spans,omitempty"`
+	// History is State.GetRecoveryTime, RestoredIndex that of Archive, and Versions the Host.getDecisionIndex of each host.
+	History       int64             `json:"history,omitempty"`
+	RestoredIndex uint64            `json:"restored_index,omitempty"`
+	Versions      map[string]uint64 `json:"versions,omitempty"`
+	Positions     Positions         `json:"positions,omitempty"`
+	// Discarded is by host. Only State.AddRevised sets it.
+	Discarded map[string]DiscardedChanges `json:"discarded,omitempty"`
 	// Revised is, by host, the time that Hosts replaces in the catalog. Only State.AddRevised sets it, so no stored backup has it.
 	Revised map[string][]timeline.Range `json:"revised,omitempty"`
 }
@@ -40,6 +47,10 @@ type Ancestry struct {
 	Skipped []int64 `json:",omitempty"`
 	// Unscanned is, by cluster, the sorted starts of the periods in which a scan could not read an object that may be intact.
 	Unscanned map[string][]int64 `json:",omitempty"`
+	// Positions is that of the cluster's own backups that it has taken over.
+	Positions Positions `json:",omitempty"`
+	// LacksAuditLog says that the restoration of the audit log has failed, and has to be repeated.
+	LacksAuditLog bool `json:",omitempty"`
 }
 
 // MakeBackup returns the Backup of s.
@@ -48,14 +59,15 @@ func (s *State) MakeBackup() Backup {
 	backup := Backup{
 		Hosts: map[string]Host{}, Periods: archive.Periods, Holds: s.Holds, Models: s.Models, Revocations: s.Revocations,
 		Ancestry: archive.Ancestry, ListsAllObjects: archive.RestoredIndex > 0, LiveSpans: map[string]Span{},
-		UnarchivedSpans: map[string][]Span{},
+		UnarchivedSpans: map[string][]Span{}, History: s.GetRecoveryTime(), RestoredIndex: archive.RestoredIndex,
+		Versions: map[string]uint64{}, Positions: s.getPositions(),
 	}
 	for name, host := range s.Hosts {
 		described := timeline.MergeRanges(slices.Concat(host.Archived, host.Expired))
 		saved := Host{
 			Repeated: host.Repeated, Expired: host.Expired, Disputes: host.Disputes, Removed: host.Removed, PreferenceIndex: host.PreferenceIndex,
 			Unarchived:  timeline.SubtractRanges(append(listRanges(host.Spans), host.Unarchived...), described),
-			HostArchive: HostArchive{Archived: host.Archived, Downtime: host.Downtime},
+			HostArchive: HostArchive{Archived: host.Archived, Downtime: host.Downtime}, Adoptable: host.Adoptable,
 		}
 		for _, r := range described {
 			saved.Spans = append(saved.Spans, host.ClipSpans(r)...)
@@ -67,7 +79,7 @@ func (s *State) MakeBackup() Backup {
 			backup.LiveSpans[name] = host.Spans[last]
 		}
 		if len(saved.Spans)+len(saved.Removed)+len(saved.Unarchived) > 0 {
-			backup.Hosts[name] = saved
+			backup.Hosts[name], backup.Versions[name] = saved, host.getDecisionIndex()
 		}
 	}
 	return backup
@@ -158,7 +170,7 @@ func MergeBackups(backups []StoredBackup, now int64) Backup {
 		for name, host := range next.Hosts {
 			host = host.dropDeleted(name, inherited)
 			if !next.ListsAllObjects {
-				host.Unarchived = append(host.listEpochGaps(), host.Unarchived...)
+				host.Unarchived = slices.Concat(host.listEpochGaps(), host.Unarchived, listRanges(next.listUnarchivedSpans(name)))
 			}
 			if host.Unarchived = timeline.MergeRanges(host.Unarchived); isSuperseded {
 				host.Unarchived = nil
@@ -192,7 +204,7 @@ func MergeBackups(backups []StoredBackup, now int64) Backup {
 func makeEmptyBackup() Backup {
 	return Backup{
 		Hosts: map[string]Host{}, Periods: map[int64]Period{}, Revocations: map[string]api.Revocation{}, LiveSpans: map[string]Span{},
-		Revised: map[string][]timeline.Range{},
+		Revised: map[string][]timeline.Range{}, Discarded: map[string]DiscardedChanges{},
 	}
 }
 

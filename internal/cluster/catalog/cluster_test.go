@@ -232,3 +232,28 @@ func TestUpgradedLogHasARecordThatEarlierReleasesCannotApply(t *testing.T) {
 		t.Error("a compaction has dropped the record")
 	}
 }
+
+func TestSecondVoterNamesTheThirdBeforeItsPromotion(t *testing.T) {
+	runVirtual(t, func(t *testing.T, network *memnet.Network) {
+		machines := []*memnet.Machine{network.AddMachine(), network.AddMachine(), network.AddMachine()}
+		first := startReplicaOn(t, machines[0], machines[0].Address)
+		second := startReplicaOn(t, machines[1], machines[1].Address, first.self.Address)
+		third := startReplicaOn(t, machines[2], machines[2].Address, first.self.Address)
+		time.Sleep(time.Second)
+		_, configured := second.log.findConfiguration()
+		if promotion := second.GetState().Promotion; promotion == nil || promotion.Member != third.self || promotion.Index > configured.Index {
+			t.Errorf("promotion %+v, expected one of %v before index %d", promotion, third.self, configured.Index)
+		}
+		checkPromoted := func(isExpected bool) {
+			result, err := first.probeReplica(t.Context(), second.self, "?"+first.describeRestart().Encode())
+			if err != nil || (result.Promoted != nil) != isExpected {
+				t.Errorf("the probe names %v (%v), expected a member: %t", result.Promoted, err, isExpected)
+			}
+		}
+		checkPromoted(false)
+		_, err := first.submitCommand(t.Context(), Command{Promote: &third.self}, false)
+		testutil.NoError(t, err)
+		time.Sleep(time.Second)
+		checkPromoted(true)
+	})
+}

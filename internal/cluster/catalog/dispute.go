@@ -129,10 +129,18 @@ func (s *State) applyDisputeUpdate(update DisputeUpdate) {
 		updated.Ranges = timeline.SubtractRanges(updated.Ranges, []timeline.Range{{Start: start, End: api.OpenEnd}})
 	}
 	host.Disputes = slices.DeleteFunc(host.Disputes, func(dispute Dispute) bool {
-		return len(host.clipDispute(dispute, timeline.Range{End: api.OpenEnd})) == 0
+		return len(host.clipDispute(dispute, timeline.Range{End: api.OpenEnd}))+len(Host{Spans: host.Adoptable}.listOwned(dispute.Owner, dispute.Ranges)) == 0
 	})
+	s.setDisputedHost(update.Host, host)
+}
+
+// setDisputedHost is setHost for a change of Disputes or Repeated alone.
+func (s *State) setDisputedHost(name string, host Host) {
+	if s.HasProtocol6() {
+		host.DisputeIndex = s.Index
+	}
 	s.Hosts = maps.Clone(s.Hosts)
-	s.Hosts[update.Host], s.CoverageIndex = host, s.Index
+	s.Hosts[name], s.CoverageIndex = host, s.Index
 }
 
 // Resolves reports whether p applies to dispute.

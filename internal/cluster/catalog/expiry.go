@@ -200,6 +200,7 @@ func (s *State) applyRemoval(removal Removal) {
 	}
 	host.Fenced = false // the new version invalidates the takeover in progress
 	host.Renewals = removeMatches(host.Renewals, func(renewal Renewal) bool { return renewal.Epoch == removal.Epoch })
+	host.Adoptable = removeMatches(host.Adoptable, func(span Span) bool { return span.Epoch == removal.Epoch })
 	s.setHost(removal.Host, host)
 	s.CoverageIndex = s.Index
 }

@@ -110,7 +110,15 @@ func (f *FoundObjects) AddFound(found EpochRanges, period Period) {
 			}
 		}
 	}
-	host.Spans, host.Archived = host.assignRanges(added, found.Epoch), timeline.MergeRanges(slices.Concat(host.Archived, added))
+	host.Spans = host.assignRanges(added, found.Epoch)
+	// Disputed time counts as archived once either capture has objects, so that another Preference can still select the rejected one.
+	for _, dispute := range current.Disputes {
+		if dispute.Rival == found.Epoch {
+			selectable := timeline.SubtractRanges(current.listOwned(dispute.Owner, intersectRanges(dispute.Ranges, rejected)), host.Archived)
+			host.Spans, added = host.assignRanges(selectable, dispute.Owner), append(added, selectable...)
+		}
+	}
+	host.Archived = timeline.MergeRanges(slices.Concat(host.Archived, added))
 	host.Unarchived = timeline.MergeRanges(append(rejected, host.Unarchived...))
 	f.backup.Hosts[found.Host] = host
 	for _, part := range SplitByPeriod(added...) {

@@ -65,7 +65,9 @@ type probeResult struct {
 	Stamp          int64      `json:"stamp,omitempty"`          // of the last entry; see getStamp
 	CommittedStamp int64      `json:"committed_stamp,omitempty"`
 	Incarnation    string     `json:"incarnation,omitempty"` // differs after every start
-	IsLeader       bool       `json:"leader,omitempty"`      // in Term; false for a tiebreaker, which transfers the leadership
+	// Promoted, for a restarted requester, is the member that may be a further voter in the next configuration.
+	Promoted *api.Member `json:"promoted,omitempty"`
+	IsLeader bool        `json:"leader,omitempty"` // in Term; false for a tiebreaker, which transfers the leadership
 }
 
 func (c *Catalog) describeLog() probeResult {
@@ -91,6 +93,9 @@ func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
 		c.addresses.addContacts(api.Member{Address: address})
 	}
 	result := c.describeLog()
+	if parameters.Has("for") {
+		result.Promoted = c.findPromoted()
+	}
 	if handedOver != nil && !c.hasHandoverEnded(handedOver.Floor) {
 		result.HandedOver, result.HandedOverBy = &handedOver.Floor, handedOver.Incarnation
 	}
@@ -107,6 +112,16 @@ func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
 	}
 	api.WriteJSON(w, result)
 	return nil
+}
+
+// findPromoted returns the member of a Command.Promote, committed or not, that follows the latest configuration, or nil.
+func (c *Catalog) findPromoted() *api.Member {
+	_, configured := c.log.findConfiguration()
+	state := c.log.replayEntries(c.GetState(), c.log.getLastPosition().Index)
+	if state.Promotion == nil || state.Promotion.Index < configured.Index {
+		return nil
+	}
+	return &state.Promotion.Member
 }
 
 func (c *Catalog) probeReplica(ctx context.Context, member api.Member, query string) (result probeResult, err error) {
@@ -220,6 +235,11 @@ func compareLogs(own probeResult, results map[string]probeResult, joinAddresses 
 			floor.Position, voters = result.Position, result.Voters
 		}
 	}
+	for _, result := range results {
+		if promoted := result.Promoted; promoted != nil && result.Position == floor.Position && !slices.ContainsFunc(voters, hasID(promoted.ID)) {
+			voters = append(slices.Clip(voters), *promoted)
+		}
+	}
 	comparedCount, silentCount, isHandedOver := 0, 0, false
 	holderCounts := map[string]int{} // by the incarnation that has stopped
 	for _, voter := range voters {
@@ -237,7 +257,9 @@ func compareLogs(own probeResult, results map[string]probeResult, joinAddresses 
 			silentCount++
 		}
 	}
-	sufficient := silentCount == 0 || comparedCount > len(voters)-countMajority(voters) || isHandedOver
+	// The latest log may end with a configuration that was never committed, or precede one that was. Both differ from voters by one
+	// voter, and only a majority of voters intersects every majority of all those configurations. For two voters, see announcingVoterCount.
+	sufficient := silentCount == 0 || comparedCount >= countMajority(voters) || isHandedOver
 	if len(voters) <= 1 { // the disk may predate every other member, which only --join then names
 		sufficient = len(voters) == 1 && silentCount == 0 && !slices.ContainsFunc(joinAddresses, func(address string) bool {
 			_, responded := results[address]

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/hashicorp/raft"
@@ -59,6 +60,37 @@ func TestFloorRefusesOldTermsAndShortLogs(t *testing.T) {
 	} {
 		if floor.permitsVote(request) != expected {
 			t.Errorf("permits(%+v) = %t", request, !expected)
+		}
+	}
+}
+
+// The responders may have a configuration that was never committed, or lack one that was.
+func TestFloorIntersectsEveryMajorityOfTheAdjacentConfigurations(t *testing.T) {
+	all := makeMembers("abcdefg") // this replica is a
+	selectMembers := func(mask int) []api.Member {
+		return removeMatches(all, func(member api.Member) bool { return mask>>slices.Index(all, member)&1 == 0 })
+	}
+	for voterMask := 2; voterMask < 1<<len(all); voterMask++ {
+		for responderMask := 0; responderMask < 1<<len(all); responderMask += 2 {
+			for index, changed := range all {
+				own, adjacent := probeResult{NodeID: "a", Voters: selectMembers(voterMask)}, selectMembers(voterMask^1<<index)
+				unheard := selectMembers((voterMask ^ 1<<index) &^ responderMask)
+				if len(adjacent) < 2 || len(unheard) < countMajority(adjacent) {
+					continue
+				}
+				results := map[string]probeResult{}
+				for _, member := range selectMembers(responderMask) {
+					result := probeResult{NodeID: member.ID, Voters: own.Voters}
+					if len(own.Voters) == announcingVoterCount && len(adjacent) > len(own.Voters) && slices.Contains(own.Voters, member) {
+						result.Promoted = &changed
+					}
+					results[member.Address] = result
+				}
+				if floor, _ := compareLogs(own, results, nil); floor != nil {
+					t.Fatalf("the responders %v give a floor under the voters %v, although %v are a majority of %v",
+						selectMembers(responderMask), own.Voters, unheard, adjacent)
+				}
+			}
 		}
 	}
 }

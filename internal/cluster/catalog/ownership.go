@@ -41,8 +41,12 @@ type Host struct {
 	// Unarchived is unowned time that a restored backup lists as owned, but not as archived: its packets are lost, unless an agent or
 	// an import delivers them again. It stays nil until State.HasProtocol6.
 	Unarchived []timeline.Range `json:",omitempty"`
+	// Adoptable is the time that an epoch has owned before a recovery, and gets back if a collector has its segments. It is sorted and disjoint.
+	Adoptable []Span `json:",omitempty"`
 	// PreferenceIndex is the index of the last Preference since State.HasProtocol6. No command's effect depends on it.
 	PreferenceIndex uint64 `json:",omitempty"`
+	// DisputeIndex is the index of the last DisputeUpdate or Conflict since State.HasProtocol6. No command's effect depends on it.
+	DisputeIndex uint64 `json:",omitempty"`
 	HostArchive
 }
 

@@ -41,9 +41,11 @@ func (c *Catalog) becomeOnlyVoter() error {
 	entries := []*raft.Log{{
 		Index: lastIndex + 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration),
 	}}
-	commands := []Command{{ClusterID: generateID(), Join: &c.self, IsRecovery: lastIndex > 0}}
+	commands := []Command{{ClusterID: generateID(), Join: &c.self}}
 	if lastIndex == 0 { // a new cluster has no member of an earlier release
 		commands = slices.Insert(commands, 0, Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion}})
+	} else {
+		commands[0].IsRecovery, commands[0].RecoveredAt = true, time.Now().UnixNano()
 	}
 	for _, command := range commands {
 		data, err := json.Marshal(command)

@@ -22,6 +22,8 @@ type Restoration struct {
 	// MayBeStored says that this cluster has written the objects, so that its collectors may have their segments. IsOwn implies it.
 	MayBeStored bool      `json:"may_be_stored,omitempty"`
 	Result      *Ancestry `json:"result,omitempty"`
+	// InheritedModels are models of the catalog that an attachment under protocol 5 has taken over.
+	InheritedModels []api.ModelInfo `json:"inherited_models,omitempty"`
 }
 
 // IsAttached reports whether the first series of Restorations has ended.
@@ -64,8 +66,11 @@ func SplitBackup(backup Backup) (parts []Backup) {
 		selectPart(period).Periods[start] = period
 	}
 	for name, host := range backup.Hosts {
-		part := selectPart([]any{host, backup.Revised[name]})
+		part := selectPart([]any{host, backup.Revised[name], backup.Discarded[name]})
 		part.Hosts[name], part.Revised[name] = host, backup.Revised[name]
+		if changes, found := backup.Discarded[name]; found {
+			part.Discarded[name] = changes
+		}
 		if live, found := backup.LiveSpans[name]; found {
 			part.LiveSpans[name] = live
 		}
@@ -83,6 +88,10 @@ func (s *State) applyRestoration(restoration Restoration) {
 			!slices.ContainsFunc(host.listSpansOf(live.Epoch), func(span Span) bool { return !span.Settled }) {
 			host.Spans = host.assignRanges([]timeline.Range{live.Range}, live.Epoch)
 			host.Unarchived = timeline.SubtractRanges(host.Unarchived, []timeline.Range{live.Range})
+		}
+		host.Adoptable = host.dropAdopted(previous)
+		if changes, found := restoration.Discarded[name]; found {
+			host = host.applyDiscarded(changes)
 		}
 		// Time of which the collectors may have segments is evicted by their retention, after a verification. A live agent does not
 		// send again what another cluster has acknowledged.
@@ -108,6 +117,7 @@ func (s *State) applyRestoration(restoration Restoration) {
 		_, hasChanged := s.FindChange(func(change Change) bool { return change.Object == object })
 		return hasChanged && !slices.ContainsFunc(s.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID }) // it was released
 	}))
+	s.markInherited(restoration.InheritedModels)
 	for _, model := range restoration.Models {
 		s.Models = insertModel(s.Models, model)
 	}
@@ -236,7 +246,7 @@ func insertModel(models []Model, added Model) []Model {
 		}
 		return model.PublishedAt.After(added.PublishedAt)
 	}
-	isEqual := func(model Model) bool { return model.Version == added.Version && model.From.Equal(added.From) }
+	isEqual := func(model Model) bool { return model.isSamePublication(added.ModelInfo) }
 	if index := slices.IndexFunc(models, isEqual); index >= 0 && !added.PublishedAt.After(models[index].PublishedAt) ||
 		index >= 0 && isLater(models[index]) {
 		return models

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"slices"
-	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
@@ -11,26 +10,10 @@ import (
 // A restoration only adds, except where a backup continues the history that the catalog has: the cluster's own after a recovery, or a
 // predecessor's that is read late. Its removals, preferences and repeated imports then replace what the catalog has from before them.
 
-// decisionOrder compares a decision of the catalog with one of a backup, by their log indexes. Index 0 is an inherited decision, or none.
-type decisionOrder struct {
-	isOwn         bool
-	recoveryIndex uint64
-}
-
-// isKnown reports whether the backup was written after the catalog's decision.
-func (o decisionOrder) isKnown(catalogIndex, backupIndex uint64) bool {
-	return catalogIndex == 0 || o.isOwn && catalogIndex < o.recoveryIndex && catalogIndex <= backupIndex
-}
-
-// isNew reports whether the catalog may lack the backup's decision. A recovery's first entry is a configuration, at recoveryIndex-1.
-func (o decisionOrder) isNew(backupIndex uint64) bool {
-	return !o.isOwn || o.recoveryIndex > 0 && backupIndex >= o.recoveryIndex-1
-}
-
 // AddRevised adds to merged.Revised the time for which later has a decision that s lacks, and that s has not changed since. If later is the
-// cluster's own, it also drops from merged the captures that s has replaced since.
+// cluster's own, it also drops from merged the captures that s has replaced since, and sets merged.Discarded.
 func (s *State) AddRevised(merged *Backup, later StoredBackup) {
-	order := decisionOrder{later.ClusterID == s.ClusterID, s.RecoveryIndex}
+	order := s.newDecisionOrder(later)
 	var rewritten []timeline.Range // the periods that have got objects in the discarded part of the log
 	for start, period := range later.Periods {
 		if order.isOwn && order.isNew(period.Index) {
@@ -40,9 +23,10 @@ func (s *State) AddRevised(merged *Backup, later StoredBackup) {
 	for name, other := range later.Hosts {
 		host, captured := s.Hosts[name], timeline.SubtractRanges(other.Archived, other.Downtime)
 		knowsPreferences := order.isKnown(host.PreferenceIndex, other.PreferenceIndex)
+		unarchived := later.listUnarchivedSpans(name)
 		var revised []timeline.Range
 		for _, span := range host.Spans {
-			if host.FindRenewal(span.Epoch).ReceivedAt > time.Unix(0, later.WrittenAt).Unix() {
+			if host.isRenewedAfter(span.Epoch, later.WrittenAt) {
 				continue
 			}
 			ranges := []timeline.Range{span.Range}
@@ -56,30 +40,39 @@ func (s *State) AddRevised(merged *Backup, later StoredBackup) {
 			if knowsPreferences {
 				replaced = append(replaced, intersectRanges(intersectRanges(clipRanges(host.Archived, span.Range), captured), rewritten)...)
 			}
-			kept := append(other.listOwned(span.Epoch, ranges), Host{Spans: later.UnarchivedSpans[name]}.listOwned(span.Epoch, ranges)...)
+			kept := append(other.listOwned(span.Epoch, ranges), Host{Spans: unarchived}.listOwned(span.Epoch, ranges)...)
 			revised = append(revised, timeline.SubtractRanges(intersectRanges(ranges, replaced), kept)...)
 		}
+		var held []timeline.Range
 		for _, hold := range s.Holds {
-			// Only another capture replaces what this cluster holds.
 			if _, isInherited := slices.BinarySearch(s.GetArchive().HoldIDs, hold.ID); !isInherited {
-				revised = timeline.SubtractRanges(revised, timeline.SubtractRanges(hold.ListHeld(name), captured))
+				held = append(held, hold.ListHeld(name)...)
 			}
 		}
-		for _, span := range other.Spans { // of an epoch that was imported again
+		revised = timeline.SubtractRanges(revised, timeline.SubtractRanges(held, captured)) // only another capture replaces held time
+		for _, span := range other.Spans {                                                  // of an epoch that was imported again
 			if removed := host.mergeRemovals(span.Epoch); order.isKnown(removed.Index, other.mergeRemovals(span.Epoch).Index) {
 				revised = append(revised, timeline.SubtractRanges(clipRanges(removed.Ranges, span.Range), listRanges(host.ClipSpans(span.Range)))...)
 			}
 		}
 		// Time that was imported after its removal, but not archived, is lost rather than not captured.
-		lost := intersectRanges(timeline.MergeRanges(host.ListRemovedRanges()), listRanges(later.UnarchivedSpans[name]))
+		lost := intersectRanges(timeline.MergeRanges(host.ListRemovedRanges()), listRanges(unarchived))
 		for _, removed := range host.Removed {
 			if !order.isKnown(removed.Index, other.FindRemoved(removed.Epoch).Index) {
 				lost = timeline.SubtractRanges(lost, removed.Ranges)
 			}
 		}
 		revised = append(revised, timeline.SubtractRanges(lost, listRanges(host.Spans))...)
-		if order.isOwn && order.recoveryIndex > 0 {
-			merged.Hosts[name] = merged.Hosts[name].dropOutdated(host, slices.Concat(rewritten, revised))
+		if order.isOwn && s.RecoveryIndex > 0 {
+			changes, replaced := order.planDiscarded(name, host, later, held)
+			merged.Discarded[name], revised = changes, append(revised, replaced...)
+			restored := merged.Hosts[name].dropOutdated(host, slices.Concat(rewritten, revised))
+			if version, found := later.Versions[name]; found && !order.isNew(version) { // only its archived time can be new
+				restored.Spans = subtractFromSpans(restored.Spans, restored.listForeign(host))
+				restored.Unarchived, restored.Disputes, restored.Repeated = nil, nil, nil
+				delete(merged.LiveSpans, name)
+			}
+			merged.Hosts[name] = restored
 		}
 		if len(revised) > 0 {
 			merged.Revised[name] = timeline.MergeRanges(append(revised, merged.Revised[name]...))
@@ -98,6 +91,15 @@ func (h Host) dropOutdated(current Host, changed []timeline.Range) Host {
 	}
 	h.Spans = subtractFromSpans(h.Spans, timeline.SubtractRanges(outdated, slices.Concat(changed, current.Expired, current.Downtime)))
 	return h
+}
+
+// listForeign returns the owned time of h that has another owner in other, or none.
+func (h Host) listForeign(other Host) (foreign []timeline.Range) {
+	for _, span := range h.Spans {
+		ranges := []timeline.Range{span.Range}
+		foreign = append(foreign, timeline.SubtractRanges(ranges, other.listOwned(span.Epoch, ranges))...)
+	}
+	return foreign
 }
 
 // mergeRemovals returns the removals of epoch and its forks as one. A fork that a Preference has rejected leaves with the preferred one.

@@ -55,7 +55,11 @@ func runDecisions(random *rand.Rand, state *State, count int) []*State {
 func takeOverLater(t *testing.T, state *State, later StoredBackup) *State {
 	merged := MergeBackups([]StoredBackup{later}, timeline.MaxTime)
 	state.AddRevised(&merged, later)
-	return applyNext(state, listRestorations(t, state, merged, later.ClusterID == state.ClusterID, state.Archive.Ancestry)...)
+	isOwn, result := later.ClusterID == state.ClusterID, state.Archive.Ancestry
+	if isOwn {
+		result.AddPositions(later.Positions)
+	}
+	return applyNext(state, listRestorations(t, state, merged, isOwn, result)...)
 }
 
 // checkServed compares the periods of which expected has packets, and the others unless isPartial.

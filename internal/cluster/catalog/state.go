@@ -49,6 +49,11 @@ type State struct {
 
 	// RecoveryIndex is the index of the last command with IsRecovery. No command's effect depends on it.
 	RecoveryIndex uint64 `json:",omitempty"`
+	// Recoveries are those that led to this state, the earliest first. No command's effect depends on it.
+	Recoveries []Recovery `json:",omitempty"`
+
+	// Promotion is the last Command.Promote. No command's effect depends on it.
+	Promotion *Promotion `json:",omitempty"`
 
 	// Revocations is by serial number. It stays nil until HasAccessControl.
 	Revocations map[string]api.Revocation `json:",omitempty"`
@@ -66,6 +71,12 @@ type Model struct {
 	IsInherited bool `json:"inherited,omitempty"`
 }
 
+// Promotion says that Member may be a voter in the first configuration after Index.
+type Promotion struct {
+	Member api.Member
+	Index  uint64
+}
+
 // LossList is the result of a comparison of all indexes with the watermarks.
 type LossList struct {
 	ByHost map[string]api.Loss `json:"by_host"`
@@ -79,7 +90,7 @@ type Upgrade struct {
 	Removed map[string][]RemovedEpoch `json:"removed,omitempty"`
 }
 
-// Command is one change of the catalog. Exactly one field besides ClusterID, Repeated, IsUnconfirmed, IsRecovery and Request is set.
+// Command is one change of the catalog. Exactly one field besides ClusterID, Repeated, IsUnconfirmed, IsRecovery, RecoveredAt and Request is set.
 //
 // A proposal whose outcome is unknown is repeated, and any copy may arrive late. A command that could then undo a later
 // one has a Request, or another condition.
@@ -113,6 +124,8 @@ type Command struct {
 	// IsRecovery marks the first command after a forced configuration, which may have discarded committed ones. It is not
 	// proposed, and replicas of an earlier protocol may ignore it.
 	IsRecovery bool `json:"recovery,omitempty"`
+	// RecoveredAt, with IsRecovery, is the Recovery.Time.
+	RecoveredAt int64 `json:"recovered_at,omitempty"`
 
 	// Catalog.Propose refuses the commands below before protocol 4; see needsProtocol4.
 	Dispute    *DisputeUpdate `json:"dispute,omitempty"`
@@ -123,6 +136,9 @@ type Command struct {
 	// Catalog.Propose refuses the commands below before protocol 5; see needsProtocol5.
 	Archive *ArchiveUpdate  `json:"archive,omitempty"`
 	Revoke  *api.Revocation `json:"revoke,omitempty"`
+
+	// Promote sets State.Promotion. It requires State.HasProtocol6.
+	Promote *api.Member `json:"promote,omitempty"`
 }
 
 // HasProtocol3 is false while a log of an earlier release is replayed. Every replica must apply those commands exactly as
@@ -161,7 +177,7 @@ func (s State) applyCommand(index uint64, command Command) *State {
 	s.Index = index
 	s.ClusterID = cmp.Or(s.ClusterID, command.ClusterID)
 	if command.IsRecovery {
-		s.RecoveryIndex = index
+		s.recordRecovery(command.RecoveredAt)
 	}
 	if command.Request != nil && !s.admitRequest(command) {
 		return &s
@@ -215,6 +231,8 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.applyHoldUpdate(*command.UpdateHold)
 	case command.SetLosses != nil:
 		s.Losses = command.SetLosses.ByHost
+	case command.Promote != nil:
+		s.Promotion = &Promotion{*command.Promote, index}
 	case command.Revoke != nil:
 		s.applyRevocation(*command.Revoke)
 	case command.AddHold != nil:
@@ -333,6 +351,7 @@ func (s *State) setHost(name string, host Host) {
 	if len(host.Unarchived) > 0 {
 		host.Unarchived = timeline.SubtractRanges(host.Unarchived, listRanges(host.Spans))
 	}
+	host.Adoptable = host.dropAdopted(s.Hosts[name])
 	hosts := make(map[string]Host, len(s.Hosts)+1)
 	maps.Copy(hosts, s.Hosts)
 	hosts[name], s.Hosts = host.dropReassigned(s.Hosts[name]), hosts

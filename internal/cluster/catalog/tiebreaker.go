@@ -25,12 +25,13 @@ func (s *State) HasDrainingCollector() bool {
 // A tiebreaker must still be electable: after the loss of a zone, it may be the only voter with the latest entries.
 func (c *Catalog) transferLeadership(ctx context.Context) {
 	for _, member := range c.GetState().ListStorageMembers() {
-		if !c.self.IsTiebreaker || !c.isRaftLeader() {
+		node := c.raft.Load() // replaceLog can remove it at any time
+		if !c.self.IsTiebreaker || node == nil || node.State() != raft.Leader {
 			return
 		} else if !c.IsVoter(member.ID) || c.config.GetDowntime(member.ID) > 0 {
 			continue
 		}
-		transfer := c.raft.Load().LeadershipTransferToServer(raft.ServerID(member.ID), raft.ServerAddress(member.Address))
+		transfer := node.LeadershipTransferToServer(raft.ServerID(member.ID), raft.ServerAddress(member.Address))
 		if err := waitForFuture(ctx, transfer); err != nil {
 			c.config.Logger.Debug("cannot transfer the leadership", "id", member.ID, "error", err)
 		}

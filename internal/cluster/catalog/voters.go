@@ -17,6 +17,9 @@ const (
 	voterReplacementDelay = 5 * time.Second
 	// memberRemovalDelay is the downtime after which a member leaves the roster. It may join again.
 	memberRemovalDelay = 30 * time.Minute
+	// announcingVoterCount is the number of voters at which a Command.Promote precedes a promotion. One of two voters could otherwise
+	// commit entries with the third, of whose vote the other does not know.
+	announcingVoterCount = 2
 )
 
 // countTargetVoters returns 3 where five voters would have their majority in one zone, and three would not.
@@ -174,6 +177,9 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 
 func (c *Catalog) executeChange(ctx context.Context, change serverChange) error {
 	node := c.raft.Load()
+	if node == nil { // replaceLog has stopped Raft since the change was planned
+		return errNoLeader
+	}
 	id := raft.ServerID(change.member.ID)
 	address := raft.ServerAddress(change.member.Address)
 	switch change.action {
@@ -182,6 +188,11 @@ func (c *Catalog) executeChange(ctx context.Context, change serverChange) error 
 		defer c.transport.pendingServer.Store(nil)
 		return waitForFuture(ctx, node.AddNonvoter(id, address, 0, rpcTimeout))
 	case promoteVoter:
+		if len(c.listVoters()) == announcingVoterCount && c.GetState().HasProtocol6() {
+			if _, err := c.submitCommand(ctx, Command{Promote: &change.member}, false); err != nil {
+				return err
+			}
+		}
 		return waitForFuture(ctx, node.AddVoter(id, address, 0, rpcTimeout))
 	case demoteVoter:
 		return waitForFuture(ctx, node.DemoteVoter(id, 0, rpcTimeout))

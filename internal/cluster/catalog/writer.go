@@ -51,6 +51,5 @@ func (s *State) applyConflict(conflict Conflict) {
 	for _, rejected := range conflict.Ranges {
 		host.Repeated = host.addRepeated(rejected)
 	}
-	s.Hosts = maps.Clone(s.Hosts)
-	s.Hosts[conflict.Host], s.CoverageIndex = host, s.Index
+	s.setDisputedHost(conflict.Host, host)
 }

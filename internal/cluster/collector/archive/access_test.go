@@ -3,6 +3,7 @@ package archive_test
 import (
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,9 +50,15 @@ func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 		second := startFixture(t, first.bucket, configure)
 		time.Sleep(time.Minute)
 		checkReader(second, http.StatusServiceUnavailable)
-		first.bucket.setFaults(bucketFaults{})
+		first.bucket.setFaults(bucketFaults{failingDirectory: "audit"}) // which must withhold no other part of the restore
 		time.Sleep(3 * time.Second)
 		checkReader(second, http.StatusForbidden)
+		_, err = connectClient(second, 0, "admin").ListHolds(t.Context())
+		testutil.NoError(t, err)
+		first.bucket.failKeys(func(key string) bool { return strings.HasPrefix(key, "audit/") })
+		time.Sleep(3 * time.Second)
+		first.bucket.setFaults(bucketFaults{})
+		time.Sleep(3 * time.Second)
 		recordCount := 0
 		_, err = connectClient(second, 2, "admin").ReadAuditLog(t.Context(), api.AuditFilter{Action: api.ActionRevoke}, func(api.AuditRecord) error {
 			recordCount++

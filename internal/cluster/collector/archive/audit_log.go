@@ -87,8 +87,9 @@ func (s *Service) archiveAuditLog(ctx context.Context) (failure error) {
 	return failure
 }
 
-// restoreAuditLog adds the archived records that this collector lacks to its log, from which the others copy them.
-func (r *restoration) restoreAuditLog(ctx context.Context) error {
+// restoreAuditLog adds the archived records that this collector lacks to its log, from which the others copy them. It fails if
+// a repetition may add more.
+func (r *restoration) restoreAuditLog(ctx context.Context) (failure error) {
 	if r.AuditLog == nil {
 		return nil
 	}
@@ -112,10 +113,12 @@ func (r *restoration) restoreAuditLog(ctx context.Context) error {
 			if err == nil {
 				err, sizes[name] = r.AuditLog.RestoreFile(name, data), stored.size
 			}
-			if err != nil && !errors.Is(err, ErrDamaged) {
+			if errors.Is(err, errMayReturn) {
+				failure = cmp.Or(failure, err)
+			} else if err != nil && !errors.Is(err, ErrDamaged) {
 				return err
 			}
 		}
 	}
-	return nil
+	return failure
 }

@@ -68,7 +68,7 @@ func (l backupListing) listOutlived(clusterID string) map[string][]int64 {
 func (s *Service) recordOutlived(ctx context.Context, state *catalog.State, listing backupListing) {
 	outlived := listing.listOutlived(state.ClusterID)
 	for id, backups := range listing.byCluster {
-		if _, isSource := state.Archive.Sources[id]; isSource || id == state.ClusterID {
+		if _, isSource := state.GetArchive().Sources[id]; isSource || id == state.ClusterID {
 			continue
 		}
 		getKey := func(writtenAt int64) string {
@@ -154,7 +154,7 @@ func (s *Service) updateBackup(ctx context.Context) error {
 	state, err := s.cluster.SyncState(ctx)
 	if err != nil {
 		return err
-	} else if state.IsRecovering() { // a new leader can learn of the recovery only now
+	} else if state.NeedsRestoration() { // a new leader can learn of the recovery only now
 		return errNotRestored
 	}
 	backups := listing.byCluster[state.ClusterID]
@@ -184,14 +184,14 @@ func (s *Service) updateBackup(ctx context.Context) error {
 		}
 	}
 	s.backedUpIndex = state.Index
-	if lacksBackup(state.Archive, math.MaxInt64) {
+	if lacksBackup(*state.Archive, math.MaxInt64) {
 		_, err = s.proposeUpdate(ctx, catalog.ArchiveUpdate{BackupIndex: state.Index})
 	}
 	return err
 }
 
 // lacksBackup reports whether the catalog knows no backup, or none since an addition before cutoff, in Unix seconds.
-func lacksBackup(archive *catalog.Archive, cutoff int64) bool {
+func lacksBackup(archive catalog.Archive, cutoff int64) bool {
 	for _, period := range archive.Periods {
 		if period.Index > archive.BackupIndex && period.ArchivedAt < cutoff {
 			return true

@@ -26,7 +26,7 @@ func (s *Service) expirePeriods(ctx context.Context) (failure error) {
 	}
 	state := s.cluster.GetState()
 	now, _ := membership.FindMedians(clocks)
-	periods := state.Archive.Periods
+	periods := state.GetArchive().Periods
 	previous := s.sweptSizes
 	s.sweptSizes = map[catalog.PeriodVersion]int64{}
 	for _, start := range slices.Sorted(maps.Keys(periods)) {
@@ -65,7 +65,7 @@ func (s *Service) expirePeriod(ctx context.Context, version catalog.PeriodVersio
 	if err == nil {
 		state, err = s.cluster.SyncState(ctx)
 	}
-	if err != nil || state.Archive.Periods[version.Start].Index != version.Index {
+	if err != nil || state.GetArchive().Periods[version.Start].Index != version.Index {
 		return 0, err
 	}
 	archived, size := listArchived(state, span)

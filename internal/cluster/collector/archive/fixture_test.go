@@ -51,6 +51,8 @@ type bucketFaults struct {
 	latency      time.Duration // in addition to requestLatency
 	// isFull refuses every PutObject.
 	isFull bool
+	// failingDirectory cannot be listed.
+	failingDirectory string
 	// checkKey returns the error of a read or a deletion of one key.
 	checkKey func(key string) error
 	// alterData returns what is stored or read in place of data. A nil result of a write loses the object.
@@ -132,6 +134,9 @@ func (b *memoryBucket) ReadObject(ctx context.Context, key string, offset, size 
 
 func (b *memoryBucket) ListNames(ctx context.Context, directory string) (names []string, err error) {
 	err = b.runRequest(ctx, false, func() error {
+		if directory == b.faults.failingDirectory {
+			return errOutage
+		}
 		for _, key := range slices.Sorted(maps.Keys(b.objects)) {
 			if rest, found := strings.CutPrefix(key, directory+"/"); found {
 				name, _, _ := strings.Cut(rest, "/")

@@ -96,7 +96,7 @@ func (s *Service) ReadWindow(ctx context.Context, state *catalog.State, name str
 			search := segmentSearch{name, owner.Epoch, []timeline.Range{owner.Range}, takeSegment}
 			detail := outageDetail
 			if size < maxWindowSize {
-				err := s.reader.findSegments(ctx, state.Archive.Periods[catalog.GetPeriod(part.Start).Start], &search)
+				err := s.reader.findSegments(ctx, state.GetArchive().Periods[catalog.GetPeriod(part.Start).Start], &search)
 				if s.recordError(ctx, readOperation, err) && errors.Is(err, ErrDamaged) {
 					detail = damageDetail
 				}

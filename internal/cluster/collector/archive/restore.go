@@ -61,12 +61,14 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 	if err := r.scanObjects(ctx); err != nil {
 		return err
 	}
-	if len(predecessors) == 0 && !state.NeedsRestoration() && slices.Equal(r.ancestry.Skipped, state.Archive.Skipped) &&
-		maps.EqualFunc(r.ancestry.Unscanned, state.Archive.Unscanned, slices.Equal) {
+	isUnchanged := len(predecessors) == 0 && !state.NeedsRestoration() && slices.Equal(r.ancestry.Skipped, state.Archive.Skipped) &&
+		maps.EqualFunc(r.ancestry.Unscanned, state.Archive.Unscanned, slices.Equal)
+	if isUnchanged && !r.ancestry.LacksAuditLog {
 		return nil
 	}
-	if err := r.restoreAuditLog(ctx); err != nil {
-		return err
+	// Backups, retention and users wait for the Result, so the audit log must not withhold it.
+	if r.ancestry.LacksAuditLog = s.recordError(ctx, backupOperation, r.restoreAuditLog(ctx)); isUnchanged && r.ancestry.LacksAuditLog {
+		return nil
 	}
 	if err = r.commitPart(ctx, catalog.Restoration{Result: &r.ancestry}); err == nil {
 		s.cluster.Logger.Info("restored the backups in the archive", "clusters", slices.Sorted(maps.Keys(r.ancestry.Sources)),
@@ -120,6 +122,8 @@ func (r *restoration) commitOwnBackup(ctx context.Context, own catalog.StoredBac
 		}
 	}
 	r.ancestry.Skipped = skipped
+	r.ancestry.AddPositions(r.state.GetArchive().Positions)
+	r.ancestry.AddPositions(own.Positions)
 	merged := catalog.MergeBackups([]catalog.StoredBackup{own}, r.now)
 	merged.Models = own.Models // with their own IsInherited
 	r.cluster.GetState().AddRevised(&merged, own)
@@ -173,7 +177,8 @@ func (r *restoration) readPredecessors(ctx context.Context, isFirst bool) (prede
 	return predecessors, nil
 }
 
-// reviveExpired repairs a catalog that was attached under protocol 5, in which an expiry could cancel another cluster's archived time.
+// reviveExpired repairs a catalog that was attached under protocol 5, in which an expiry could cancel another cluster's archived time,
+// and whose inherited models are in the order of their backups.
 func (r *restoration) reviveExpired(ctx context.Context) error {
 	state := r.cluster.GetState()
 	backups, err := r.readAllLatest(ctx)
@@ -181,6 +186,11 @@ func (r *restoration) reviveExpired(ctx context.Context) error {
 		return err
 	}
 	backups = slices.DeleteFunc(backups, func(backup catalog.StoredBackup) bool { return backup.ClusterID == state.ClusterID })
+	if inherited := state.ListInheritedModels(backups); len(inherited) > 0 {
+		if err := r.commitPart(ctx, catalog.Restoration{InheritedModels: inherited}); err != nil {
+			return err
+		}
+	}
 	backups = append(backups, catalog.StoredBackup{Backup: state.MakeBackup(), ClusterID: state.ClusterID, WrittenAt: r.now})
 	r.scannedIDs = append(r.scannedIDs, state.ClusterID)
 	return r.commitBackup(ctx, catalog.Restoration{Backup: state.SelectRevivable(catalog.MergeBackups(backups, r.now))})

@@ -30,7 +30,7 @@ func (s *Service) runScrubber(ctx context.Context) {
 
 // scrubShare verifies the periods whose number leaves the remainder share. It reports false if the archive is down.
 func (s *Service) scrubShare(ctx context.Context, share, shareCount int64) bool {
-	for start := range s.cluster.GetState().Archive.Periods {
+	for start := range s.cluster.GetState().GetArchive().Periods {
 		if start/catalog.PeriodLength%shareCount != share {
 			continue
 		}
@@ -50,7 +50,7 @@ func (s *Service) scrubShare(ctx context.Context, share, shareCount int64) bool 
 
 // scrubRanges reports the time of candidate that cannot be read, and writes again what the collectors still have of it.
 func (s *Service) scrubRanges(ctx context.Context, state *catalog.State, reader *objectReader, candidate catalog.EpochRanges) {
-	unreadable, err := listUnreadable(ctx, reader, candidate, func(start int64) catalog.Period { return state.Archive.Periods[start] })
+	unreadable, err := listUnreadable(ctx, reader, candidate, func(start int64) catalog.Period { return state.GetArchive().Periods[start] })
 	host := s.cluster.GetState().Hosts[candidate.Host]
 	if unreadable = timeline.SubtractRanges(unreadable, host.Expired); len(unreadable) == 0 { // an expiry may have deleted the objects meanwhile
 		return

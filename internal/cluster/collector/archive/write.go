@@ -55,7 +55,7 @@ type archiveRound struct {
 func (s *Service) archiveHosts(ctx context.Context) (isFinished bool, _ error) {
 	state, err := s.cluster.SyncState(ctx)
 	// Nothing is evicted without a backup, so in a full archive that must get the freed space first.
-	if err != nil || lacksBackup(state.Archive, s.cluster.GetTime().Add(-s.Interval-time.Second).Unix()) {
+	if err != nil || lacksBackup(state.GetArchive(), s.cluster.GetTime().Add(-s.Interval-time.Second).Unix()) {
 		return false, cmp.Or(err, errNoBackup)
 	}
 	if err := s.checkLocation(ctx, state); err != nil {

@@ -330,7 +330,7 @@ func (s *Service) ExpireDeleted(ctx context.Context, clocks []time.Time) error {
 		return nil
 	}
 	state, err := s.cluster.SyncState(ctx)
-	if err != nil {
+	if err != nil || s.isAwaitingBackup(state) {
 		return err
 	}
 	cutoff := s.getCutoff(clocks)

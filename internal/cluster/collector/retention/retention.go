@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
@@ -75,6 +74,7 @@ type Service struct {
 	sealedCallCounts map[store.PartitionID]int
 	firstRecentID    store.PartitionID
 	checkedState     *catalog.State // of the last success of renewNewlyExpired
+	adoptedUnder     restorationKey // of the last success of adoptSegments
 }
 
 type partitionKey struct {
@@ -98,7 +98,7 @@ func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *
 
 // Run seals, expires and checkpoints both stores until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	for step := 1; wait.Sleep(ctx, GetStepInterval(s.Period)); step++ {
+	for step := 1; s.waitForStep(ctx); step++ {
 		var err error
 		s.Derived.CheckDisk()
 		if step%stepsPerMargin == 0 {
@@ -113,7 +113,7 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 // DeleteExpired expires the partitions that are too old by the median of clocks. It deletes
-// nothing by one clock alone, or without a current catalog.
+// nothing by one clock alone, without a current catalog, or while isAwaitingBackup.
 func (s *Service) DeleteExpired(ctx context.Context, clocks []time.Time) (failure error) {
 	if len(clocks) < 2 {
 		return nil
@@ -128,7 +128,10 @@ func (s *Service) DeleteExpired(ctx context.Context, clocks []time.Time) (failur
 		})
 		for batch := range slices.Chunk(ids, maxPartitionsPerExpiry) {
 			state, err := s.cluster.SyncState(ctx)
-			if err != nil {
+			if err == nil {
+				state, err = s.adoptSegments(ctx, state)
+			}
+			if err != nil || s.isAwaitingBackup(state) {
 				return err
 			}
 			// After an error, a later partition may free the space that this one needs.

@@ -1,0 +1,172 @@
+package archive_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/segment"
+)
+
+func isSegmentKey(key string) bool { return strings.HasPrefix(key, "segments/") }
+
+// recoverCatalog stops every collector, recovers the catalog on collector 0, and restarts the others with their disks.
+func (f *fixture) recoverCatalog() {
+	time.Sleep(time.Second) // until the backup is current
+	f.Stop(0, 1, 2)
+	f.startRecovery()
+	f.Restart(1, 2)
+	f.WaitUntilReady()
+}
+
+// startRecovery starts collector 0 with --recover-catalog.
+func (f *fixture) startRecovery() {
+	f.configure = func(config *collector.Config) { config.RecoverCatalog, config.Join = true, nil }
+	f.Restart(0)
+	f.configure = nil
+}
+
+// checkCompleteThroughEviction checks the packets of epoch while they are only on the collectors, and again after their eviction.
+func (f *fixture) checkCompleteThroughEviction(epoch api.Epoch, startTile, endTile int) {
+	f.t.Helper()
+	time.Sleep(3 * retention)
+	f.checkComplete(epoch, startTile, endTile)
+	f.bucket.setFaults(bucketFaults{})
+	f.waitForEviction(epoch.Host)
+	f.checkComplete(epoch, startTile, endTile)
+}
+
+func TestRecoveryKeepsUnarchivedTimeThatTheSurvivorMissed(t *testing.T) {
+	live, successor, filling := makeLiveEpoch("host", 1), makeLiveEpoch("host", 2), makeEpoch("host", 3, 8, 16)
+	successor.Start = filling.Start
+	uploadLive := func(f *fixture) { f.uploadTiles(live, 0, 8) }
+	for name, test := range map[string]struct {
+		prepare  func(*fixture) // with the survivor
+		expected api.Epoch
+	}{
+		"import":    {func(*fixture) {}, filling},
+		"new agent": {func(*fixture) {}, successor},
+		"takeover":  {uploadLive, successor},
+		"import into downtime": {func(f *fixture) {
+			uploadLive(f)
+			f.uploadSegment(live, segment.Header{Range: filling.Range(), Uncovered: true}, nil)
+			f.uploadTiles(live, 16, 20)
+			f.waitForEviction("host")
+		}, filling},
+		"import into expired time": {func(f *fixture) {
+			f.uploadTiles(filling, 8, 16)
+			time.Sleep(archiveRetention + 2*retention)
+			f.checkAbsent("host", filling.Range(), timeline.Expired)
+		}, filling},
+	} {
+		t.Run(name, func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				f := startFixture(t, newMemoryBucket(), nil)
+				test.prepare(f)
+				time.Sleep(time.Second)
+				f.Stop(0)
+				f.bucket.failKeys(isSegmentKey)
+				f.uploadTiles(test.expected, 8, 16)
+				f.recoverCatalog()
+				f.checkCompleteThroughEviction(test.expected, 8, 16)
+			})
+		})
+	}
+}
+
+func TestRecoveryKeepsARepeatedImportOfEvictedTime(t *testing.T) {
+	runWithEvicted(t, func(f *fixture) {
+		f.Stop(0)
+		f.bucket.damageObjects("segments/", damages["absent"])
+		f.bucket.failKeys(isSegmentKey)
+		f.uploadTiles(imported, 0, 16)
+		f.recoverCatalog()
+		f.checkCompleteThroughEviction(imported, 0, 16)
+	})
+}
+
+func TestRecoveryKeepsAPreferenceOfUnarchivedTime(t *testing.T) {
+	owner := makeLiveEpoch("host", 1<<40)
+	rival := owner
+	rival.ID = api.ForkEpoch(owner.ID)
+	for name, preferred := range map[string]api.Epoch{"owner": owner, "rival": rival} {
+		t.Run(name, func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				f := startFixture(t, newMemoryBucket(), nil)
+				f.bucket.failKeys(isSegmentKey)
+				f.uploadTiles(owner, 0, 16)
+				f.uploadTiles(rival, 4, 16)
+				time.Sleep(time.Minute) // until the dispute is closed
+				f.Stop(0)
+				_, err := f.Client(1).PreferEpoch(t.Context(), api.PreferenceRequest{Host: "host", Epoch: api.FormatEpoch(preferred.ID), Force: true})
+				testutil.NoError(t, err)
+				f.recoverCatalog()
+				time.Sleep(3 * retention)
+				f.checkComplete(preferred, 4, 16)
+			})
+		})
+	}
+}
+
+func TestNothingIsDeletedBeforeARecoveryHasReadItsBackup(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, newMemoryBucket(), nil)
+		time.Sleep(time.Second)
+		f.Stop(0)
+		f.bucket.failKeys(isSegmentKey)
+		f.uploadTiles(imported, 0, 16)
+		time.Sleep(time.Second)
+		f.bucket.failRequests(errOutage)
+		f.recoverCatalog()
+		time.Sleep(3 * retention)
+		f.bucket.failKeys(isSegmentKey)
+		f.checkCompleteThroughEviction(imported, 0, 16)
+	})
+}
+
+// The holders of the segments return only after the second recovery, whose survivor has missed the first.
+func TestSecondRecoveryKeepsTimeThatTheFirstHasNotAdopted(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, newMemoryBucket(), nil)
+		time.Sleep(time.Second)
+		f.Stop(0)
+		staleDirectory := t.TempDir()
+		testutil.NoError(t, os.CopyFS(staleDirectory, os.DirFS(f.Directories[0])))
+		f.bucket.failKeys(isSegmentKey)
+		f.uploadTiles(imported, 0, 16)
+		time.Sleep(time.Second)
+		f.Stop(1, 2)
+		f.startRecovery()
+		time.Sleep(retention / 2)
+		f.Stop(0)
+		f.Directories[0] = staleDirectory
+		f.recoverCatalog()
+		f.checkCompleteThroughEviction(imported, 0, 16)
+	})
+}
+
+func TestCollectorSurvivesARecoveryFromBeforeTheAttachment(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, newMemoryBucket(), func(config *collector.Config) { config.Archive = nil })
+		f.Stop(0, 1, 2)
+		staleDirectory := t.TempDir()
+		testutil.NoError(t, os.CopyFS(staleDirectory, os.DirFS(f.Directories[0])))
+		f.configure = nil
+		f.Restart(0, 1, 2)
+		f.uploadTiles(imported, 0, 16)
+		f.waitForEviction("host")
+		f.Directories[0] = staleDirectory
+		f.bucket.failRequests(errOutage)
+		f.recoverCatalog()
+		time.Sleep(retention)
+		f.bucket.setFaults(bucketFaults{})
+		time.Sleep(retention)
+		f.checkComplete(imported, 0, 16)
+	})
+}
