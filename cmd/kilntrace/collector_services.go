@@ -20,7 +20,7 @@ type coordinatorFlags struct {
 }
 
 func (f *coordinatorFlags) registerFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.cacheSize, "cache-size", "1.5GiB", "`SIZE` of the cache of decoded and solved tiles")
+	command.Flags().StringVar(&f.cacheSize, "cache-size", "1.5GiB", "`SIZE` of the cache of decoded and solved tiles; at least 64MiB applies")
 	command.Flags().StringVar(&f.presolve, "presolve", "all",
 		"the `TILES` to solve and store before a query asks: none or all")
 }

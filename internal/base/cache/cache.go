@@ -4,6 +4,7 @@ package cache
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"kilntrace/internal/base/schedule"
 )
@@ -28,12 +29,13 @@ type Cache[Key comparable, Value Sized] struct {
 	lenders  []*Cache[Key, Value] // see BorrowCapacity
 	borrower *Cache[Key, Value]   // of which this is a lender; may be nil
 
-	mutex      sync.Mutex
-	entries    map[Key]*entry[Key, Value]
-	queue      entry[Key, Value] // the sentinel of a ring, whose next entry is the oldest
-	flights    map[flightKey[Key]]*flight[Value]
-	statistics Statistics
-	period     int // the number of calls of RemoveOld
+	mutex               sync.Mutex
+	entries             map[Key]*entry[Key, Value]
+	queue               entry[Key, Value] // the sentinel of a ring, whose next entry is the oldest
+	flights             map[flightKey[Key]]*flight[Value]
+	size                atomic.Int64 // changes only under the mutex, which a borrower does not take
+	hitCount, missCount uint64
+	period              int // the number of calls of RemoveOld
 }
 
 type entry[Key comparable, Value any] struct {
@@ -96,9 +98,12 @@ func (c *Cache[Key, Value]) BorrowCapacity(lenders ...*Cache[Key, Value]) {
 // returnCapacity evicts values until c borrows only what its lenders leave unused.
 func (c *Cache[Key, Value]) returnCapacity() {
 	capacity := c.computeCapacity()
+	if c.size.Load() <= capacity {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.statistics.Size > capacity {
+	for c.size.Load() > capacity {
 		c.evictOldest()
 	}
 }
@@ -106,7 +111,7 @@ func (c *Cache[Key, Value]) returnCapacity() {
 func (c *Cache[Key, Value]) computeCapacity() int64 {
 	capacity := c.capacity
 	for _, lender := range c.lenders {
-		capacity += lender.capacity - lender.Statistics().Size
+		capacity += lender.capacity - lender.size.Load()
 	}
 	return capacity
 }
@@ -124,7 +129,7 @@ func (c *Cache[Key, Value]) findValue(key Key) (value Value, found bool) {
 	if cached == nil {
 		return value, false
 	}
-	c.statistics.HitCount++
+	c.hitCount++
 	cached.isUsed = true
 	return cached.value, true
 }
@@ -138,15 +143,14 @@ func (c *Cache[Key, Value]) Add(key Key, value Value) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.statistics.MissCount++
+	c.missCount++
 	if replaced := c.entries[key]; replaced != nil {
 		c.removeEntry(replaced)
 	}
 	if added.size > capacity {
 		return
 	}
-	c.statistics.Size += added.size
-	for c.statistics.Size > capacity {
+	for c.size.Add(added.size); c.size.Load() > capacity; {
 		c.evictOldest()
 	}
 	added.addedIn = c.period
@@ -191,7 +195,7 @@ func (c *Cache[Key, Value]) evictOldest() {
 func (c *Cache[Key, Value]) removeEntry(removed *entry[Key, Value]) {
 	removed.unlink()
 	delete(c.entries, removed.key)
-	c.statistics.Size -= removed.size
+	c.size.Add(-removed.size)
 }
 
 // RemoveOld ends a period, and deletes the values that were added before the last periodCount. Only a use within the
@@ -304,5 +308,5 @@ func (f *flight[Value]) waitUntilDone(ctx context.Context) error {
 func (c *Cache[Key, Value]) Statistics() Statistics {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.statistics
+	return Statistics{c.size.Load(), c.hitCount, c.missCount}
 }

@@ -37,6 +37,9 @@ const (
 	queryTimeout = 9 * time.Second
 	// maxSteps limits the steps of the traces in progress on one collector. A step takes about 2 KB.
 	maxSteps = 500_000
+	// minCacheSize holds the stages from which one query derives its tiles. They read each other many times, so a cache that evicts
+	// them meanwhile multiplies the work at each level.
+	minCacheSize = 64 << 20
 )
 
 // Node is what a Coordinator needs from its collector.
@@ -67,7 +70,7 @@ type Node interface {
 
 // Options configures a Coordinator.
 type Options struct {
-	CacheSize int64 // of the derived tiles, in bytes
+	CacheSize int64 // of the derived tiles, in bytes; at least minCacheSize applies
 	Presolves bool  // derive and store every tile before a query asks
 }
 
@@ -95,7 +98,7 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 		return nil, err
 	}
 	c := &Coordinator{
-		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
+		node: node, options: options, resources: query.NewResources(max(options.CacheSize, minCacheSize), maxSteps),
 	}
 	c.registerTasks()
 	c.resources.Scheduler = node.Scheduler()

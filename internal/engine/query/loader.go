@@ -44,6 +44,11 @@ type resultKey struct {
 	part    int32 // of an observe.Key
 }
 
+// getStageKey is the inverse of the conversion in tileLoader.Memoize.
+func (k resultKey) getStageKey() observe.Key {
+	return observe.Key{Tile: k.tile, Host: k.host, Stage: observe.Stage(k.variant), Part: k.part}
+}
+
 // sized is a value that knows its approximate memory use in bytes.
 type sized interface{ Size() int }
 
@@ -148,6 +153,8 @@ func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, er
 		computed, err := l.computeResult(compute)
 		if err == nil && computed.isRestored && key.kind != tileRecordResult && l.isExecuting.Load() {
 			l.restored.addEntries(restoredEntry{key, int64(computed.size)})
+		} else if err == nil {
+			l.listReleasable(key, computed.size)
 		}
 		return computed, err == nil && !computed.isUnversioned, err
 	}}

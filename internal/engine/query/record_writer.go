@@ -18,6 +18,7 @@ var errUnavailable = errors.New("no reachable collector serves a range on which 
 // DeriveTile computes key, unless a valid record holds it, and keeps it in memory for StoreSlot.
 func (s *Session) DeriveTile(ctx context.Context, key TileKey) error {
 	return s.runTask(ctx, func(ctx context.Context) error {
+		s.releaseDistant(key)
 		_, err := s.newLoader(ctx).loadRecord(key)
 		return err
 	})

@@ -7,7 +7,9 @@ import (
 
 	"kilntrace/internal/base/cache"
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/unsent"
+	"kilntrace/internal/engine/observe"
 )
 
 // Defaults for an Engine over capture files.
@@ -35,13 +37,13 @@ type Resources struct {
 	CheckedMessageCount, UnexplainedMessageCount atomic.Uint64
 
 	// Each has its own cache, since a solution reads ten times its size in stages, and a pass needs the records of its
-	// tiles until their slot is stored.
-	stages, solutions, records *cache.Cache[resultKey, *result]
-	restored                   restoredQueue // of the finished queries
-	maxRestoredSize, maxSteps  int64
-	stepCount                  atomic.Int64
-	unsentAnswers              unsent.List
-	engineCount                atomic.Uint64
+	// tiles until their slot is stored. Summaries stay much longer than other stages.
+	stages, solutions, records, summaries *cache.Cache[resultKey, *result]
+	restored                              restoredQueue // of the finished queries
+	maxRestoredSize, maxSteps             int64
+	stepCount                             atomic.Int64
+	unsentAnswers                         unsent.List
+	engineCount                           atomic.Uint64
 }
 
 // NewResources returns Resources with a cache of cacheSize bytes, under which the queries in progress
@@ -50,13 +52,14 @@ type Resources struct {
 func NewResources(cacheSize, maxSteps int64) *Resources {
 	resources := &Resources{
 		Scheduler: schedule.New(runtime.GOMAXPROCS(0)),
-		stages:    cache.New[resultKey, *result](cacheSize * 10 / 16),
+		stages:    cache.New[resultKey, *result](cacheSize * 19 / 32),
+		summaries: cache.New[resultKey, *result](cacheSize / 32),
 		solutions: cache.New[resultKey, *result](cacheSize * 5 / 16),
 		records:   cache.New[resultKey, *result](cacheSize / 16),
 
 		maxRestoredSize: cacheSize / restoredShare, maxSteps: maxSteps,
 	}
-	resources.stages.BorrowCapacity(resources.solutions, resources.records)
+	resources.stages.BorrowCapacity(resources.solutions, resources.records, resources.summaries)
 	return resources
 }
 
@@ -69,25 +72,31 @@ func (r *Resources) registerEngine(engine *Engine) uint64 {
 	runtime.AddCleanup(engine, func(pointer weak.Pointer[Resources]) {
 		if shared := pointer.Value(); shared != nil {
 			isObsolete := func(key resultKey) bool { return key.engineID == id }
-			shared.stages.RemoveFunc(isObsolete)
-			shared.solutions.RemoveFunc(isObsolete)
-			shared.records.RemoveFunc(isObsolete)
+			for _, part := range shared.listCaches() {
+				part.RemoveFunc(isObsolete)
+			}
 		}
 	}, weak.Make(r))
 	return id
 }
 
-// ReleaseOldTiles ends a period, and drops the decoded and solved tiles that were added before the last periodCount.
+// ReleaseOldTiles ends a period of one tile, and drops the decoded and solved tiles that were added before the last periodCount.
 // Where records make them cheap to restore, marking them in each garbage collection costs more. The record of a single
 // tile stays until its slot is stored or its cache is full, so what a query has solved serves later ones and the backfill.
 func (r *Resources) ReleaseOldTiles(periodCount int) {
 	r.stages.RemoveOld(periodCount)
 	r.solutions.RemoveOld(periodCount)
+	r.summaries.RemoveOld(max(periodCount, int(observe.SummaryLifetime/timeline.TileLength)))
+}
+
+func (r *Resources) listCaches() []*cache.Cache[resultKey, *result] {
+	return []*cache.Cache[resultKey, *result]{r.stages, r.solutions, r.records, r.summaries}
 }
 
 // CacheStatistics describes the cache of derived tiles.
 func (r *Resources) CacheStatistics() (total cache.Statistics) {
-	for _, part := range []cache.Statistics{r.stages.Statistics(), r.solutions.Statistics(), r.records.Statistics()} {
+	for _, next := range r.listCaches() {
+		part := next.Statistics()
 		total.Size += part.Size
 		total.HitCount += part.HitCount
 		total.MissCount += part.MissCount
@@ -101,6 +110,10 @@ func (r *Resources) selectCache(key resultKey) *cache.Cache[resultKey, *result] 
 		return r.solutions
 	case tileRecordResult:
 		return r.records
+	case stageResult:
+		if key.getStageKey().IsSummary() {
+			return r.summaries
+		}
 	}
 	return r.stages
 }

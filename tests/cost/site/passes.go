@@ -20,7 +20,7 @@ const (
 	collectorCount = 4
 	measuredStart  = 6  // in tiles, since those at the start of a capture are not typical
 	decisionLag    = 2  // the tiles by which decisions follow deltas
-	tileLifetime   = 10 // the tiles after which a collector releases the stages of a tile
+	tileLifetime   = 16 // the tiles after which a collector releases the stages of a tile
 )
 
 // cluster is the engines of collectorCount collectors, each of which owns the hosts with its index as their remainder.
