@@ -17,6 +17,9 @@ import (
 // services available. Further calls fail rather than wait, since the calls in progress may depend on them.
 const MaxCallsInProgress = 4096
 
+// maxIdleWorkerCount bounds the goroutines of one connection that wait for a call.
+const maxIdleWorkerCount = 8
+
 var errOverloaded = api.Errorf(http.StatusServiceUnavailable, "overloaded: more than %d calls are in progress",
 	MaxCallsInProgress)
 
@@ -32,8 +35,9 @@ func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	context.AfterFunc(ctx, func() { stream.Close() })
 	connection := &serverConnection{
 		services: e.services, writer: newFrameWriter(ctx), sessions: map[uint32]*serverSession{},
-		callCounts: map[string]*atomic.Int32{},
+		callCounts: map[string]*atomic.Int32{}, handoffs: make(chan serverCall),
 	}
+	defer close(connection.handoffs)
 	go func() {
 		defer cancel()
 		_ = connection.writer.writeFrames(ctx, stream, &e.WriteCount) // the client reports a broken connection
@@ -49,9 +53,17 @@ func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 type serverConnection struct {
 	services map[string]Service
 	writer   *frameWriter
+	// handoffs passes a call to an idle serveCalls, of which there are idleCount. It is closed with the connection.
+	handoffs  chan serverCall
+	idleCount atomic.Int32
 	// Only the goroutine that reads frames uses these maps.
 	sessions   map[uint32]*serverSession
 	callCounts map[string]*atomic.Int32 // in progress, by service
+}
+
+type serverCall struct {
+	session *serverSession
+	frame
 }
 
 type serverSession struct {
@@ -101,11 +113,24 @@ func (c *serverConnection) startCall(session *serverSession, call frame) {
 		return
 	}
 	session.callCount.Add(1)
-	go func() {
-		defer session.callCount.Add(-1)
-		result, err := session.runCall(call.data)
-		c.sendResponse(session, call, result, err)
-	}()
+	select {
+	case c.handoffs <- serverCall{session, call}:
+	default:
+		go c.serveCalls(serverCall{session, call})
+	}
+}
+
+// serveCalls serves next, and then the calls that arrive while it is idle. A new goroutine would copy its stack several times.
+func (c *serverConnection) serveCalls(next serverCall) {
+	for isOpen := true; isOpen; {
+		result, err := next.session.runCall(next.data)
+		c.sendResponse(next.session, next.frame, result, err)
+		next.session.callCount.Add(-1)
+		if isOpen = c.idleCount.Add(1) <= maxIdleWorkerCount; isOpen {
+			next, isOpen = <-c.handoffs
+		}
+		c.idleCount.Add(-1)
+	}
 }
 
 func (c *serverConnection) sendResponse(session *serverSession, call frame, result []byte, err error) {
