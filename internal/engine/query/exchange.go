@@ -60,18 +60,35 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.P
 	if l.remote != nil {
 		l.fetchExchanges(requests, exchanges)
 	}
-	remaining := make([]int, 0, len(requests))
-	for index, exchange := range exchanges {
-		if exchange == nil {
+	return exchanges, l.recorder.recordError(l.computeExchanges(requests, exchanges))
+}
+
+// computeExchanges sets the elements of exchanges that are nil. It takes idle cores only for those whose tiles are not parsed, since
+// the others cost less than the start of a goroutine.
+func (l tileLoader) computeExchanges(requests []observe.ExchangeRequest, exchanges []*flow.Packets) (err error) {
+	var remaining []int
+	store := observe.Store(l)
+	for index, request := range requests {
+		if exchanges[index] != nil {
+			continue
+		}
+		key := l.engine.convertStageKey(request.GetPacketKey())
+		if _, isParsed := l.engine.resources.selectCache(key).Get(key); !isParsed {
 			remaining = append(remaining, index)
+		} else if exchanges[index], err = l.engine.observer.ReadExchange(store, request); err != nil {
+			return err
 		}
 	}
-	err := schedule.ForEach(l.ctx, len(remaining), func(ctx context.Context, position int) (err error) {
+	return schedule.ForEach(l.ctx, len(remaining), func(ctx context.Context, position int) (err error) {
 		index := remaining[position]
 		exchanges[index], err = l.engine.observer.ReadExchange(l.withContext(ctx), requests[index])
 		return err
 	})
-	return exchanges, l.recorder.recordError(err)
+}
+
+// convertStageKey returns the key under which Memoize caches the result of key.
+func (e *Engine) convertStageKey(key observe.Key) resultKey {
+	return resultKey{engineID: e.id, tile: key.Tile, host: key.Host, kind: stageResult, variant: int32(key.Stage), part: key.Part}
 }
 
 // exchangeGroup holds the exchanges that one host has fetched for one tile. A host asks each of its neighbours in each tile, and
