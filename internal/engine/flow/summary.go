@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
-	"sort"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
@@ -104,13 +103,19 @@ func (s Summary) CountFrames() int {
 	return int(binary.BigEndian.Uint32(s) >> 1)
 }
 
-func (s Summary) countEntries() int { return max(len(s)-summaryHeaderSize, 0) / summaryEntrySize }
+// CountConnections returns the number of connections of the tile.
+func (s Summary) CountConnections() int { return max(len(s)-summaryHeaderSize, 0) / summaryEntrySize }
 
-func (s Summary) getEntry(index int) ConnectionSummary {
+func (s Summary) getPorts(index int) packet.PortHash {
+	return packet.PortHash(binary.BigEndian.Uint16(s[summaryHeaderSize+summaryEntrySize*index:]))
+}
+
+// GetConnection returns the connection at index.
+func (s Summary) GetConnection(index int) ConnectionSummary {
 	data := s[summaryHeaderSize+summaryEntrySize*index:]
 	rest := binary.BigEndian.Uint32(data[1:]) << 8 >> 8
 	return ConnectionSummary{
-		Ports: packet.PortHash(binary.BigEndian.Uint16(data)),
+		Ports: s.getPorts(index),
 		State: ConnectionState(rest % (1 << stateBitCount)),
 		Peer:  deployment.HostIndex(rest>>stateBitCount) - 1,
 	}
@@ -119,7 +124,7 @@ func (s Summary) getEntry(index int) ConnectionSummary {
 // IterateConnections yields the connections of the tile.
 func (s Summary) IterateConnections() iter.Seq[ConnectionSummary] {
 	return func(yield func(ConnectionSummary) bool) {
-		for index := 0; index < s.countEntries() && yield(s.getEntry(index)); index++ {
+		for index := 0; index < s.CountConnections() && yield(s.GetConnection(index)); index++ {
 		}
 	}
 }
@@ -133,9 +138,16 @@ func (s Summary) ExcludesDatagrams(hash packet.PortHash) bool {
 }
 
 func (s Summary) excludesEntry(hash packet.PortHash, transport ConnectionState) bool {
-	index := sort.Search(s.countEntries(), func(i int) bool { return s.getEntry(i).Ports >= hash })
-	for ; index < s.countEntries() && s.getEntry(index).Ports == hash; index++ {
-		if s.getEntry(index).State&StateDatagram == transport {
+	index, count := 0, s.CountConnections()
+	for end := count; index < end; { // a search calls this for each new connection and each of 500 tiles
+		if middle := int(uint(index+end) / 2); s.getPorts(middle) < hash {
+			index = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	for ; index < count && s.getPorts(index) == hash; index++ {
+		if s.GetConnection(index).State&StateDatagram == transport {
 			return false
 		}
 	}

@@ -9,7 +9,9 @@ import (
 func (k Key) IsObservation() bool { return k.Stage == observationStage && k.Part != outlinePart }
 
 // GetPacketKey returns the key of the parsed packets from which r selects.
-func (r ExchangeRequest) GetPacketKey() Key { return Key{Tile: r.Tile, Host: r.Host, Stage: packetStage} }
+func (r ExchangeRequest) GetPacketKey() Key {
+	return Key{Tile: r.Tile, Host: r.Host, Stage: packetStage}
+}
 
 // IsSummary reports whether k is the key of a small result that searches read for SummaryLifetime after its tile. Without a stored
 // delta, computing it again parses packets.

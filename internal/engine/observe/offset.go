@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -50,20 +49,40 @@ func getSlotStart(tile timeline.Tile) timeline.Tile {
 
 func (r *reader) readSlotTraffic(last timeline.Tile) *slotTraffic {
 	return readStage(r, slotTrafficStage, last, func(r *reader, last timeline.Tile) *slotTraffic {
-		traffic := &slotTraffic{isSilent: true}
+		traffic, summaries := &slotTraffic{isSilent: true}, make([]flow.Summary, 0, slotTileCount)
 		for tile := last; tile >= getSlotStart(last) && !traffic.isUncovered; tile-- {
 			summary := r.readFlowSummary(tile)
 			traffic.frameCount += summary.CountFrames()
 			traffic.isSilent = traffic.isSilent && summary.IsCovered() && traffic.frameCount == 0
 			traffic.isUncovered = !summary.IsCovered() && r.isUncovered(tile)
-			for connection := range summary.IterateConnections() {
-				traffic.connections = append(traffic.connections, tileConnection{tile, connection})
-			}
+			summaries = append(summaries, summary)
 		}
-		slices.SortStableFunc(traffic.connections, func(a, b tileConnection) int { return cmp.Compare(a.Peer, b.Peer) })
+		traffic.connections = sortByPeer(summaries, last)
 		traffic.missing, r.missing = selectUnreadable(r.missing), nil
 		return traffic
 	})
+}
+
+// sortByPeer returns slotTraffic.connections for summaries, which are those of the tiles from last backward.
+func sortByPeer(summaries []flow.Summary, last timeline.Tile) []tileConnection {
+	const peerShift, tileShift = 40, 32
+	count := 0
+	for _, summary := range summaries {
+		count += summary.CountConnections()
+	}
+	keys := make([]int64, 0, count)
+	for distance, summary := range summaries {
+		for index := range summary.CountConnections() {
+			keys = append(keys, int64(summary.GetConnection(index).Peer)<<peerShift|int64(distance)<<tileShift|int64(index))
+		}
+	}
+	slices.Sort(keys)
+	connections := make([]tileConnection, count)
+	for i, key := range keys {
+		distance := uint8(key >> tileShift)
+		connections[i] = tileConnection{last - timeline.Tile(distance), summaries[distance].GetConnection(int(uint32(key)))}
+	}
+	return connections
 }
 
 // iterateTraffic yields the connections of the host's tap with peer, from the tile last back to maxOffsetAge before it.
