@@ -72,7 +72,6 @@ var knownMisses = map[[2]string]string{
 	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}: "accuracy-floors",
 	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                     "accuracy-floors",
 
-	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.FaultyHost}:  "outage-targets",
 	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",
 	{"TestAccuracyInOutages/host-death,random,structure", score.FaultyHost}:             "outage-targets",
 	{"TestAccuracyInOutages/host-death,signalling,spans", score.FaultyHost}:             "outage-targets",

@@ -136,7 +136,9 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 	}
 	confidence := e.maxConfidence * float32(min(probability, 1)) *
 		min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
-	confidence = min(confidence, e.boundByTruncation(step))
+	if confidence > truncatedCompetitorConfidence { // the least result of boundByTruncation
+		confidence = min(confidence, e.boundByTruncation(step))
+	}
 	if step.Event != assign.None && e.window.Events[step.Event].IsCrossed {
 		// No lattice holds the other grouping, in which the competing burst has one of these messages.
 		confidence = min(confidence, truncatedCompetitorConfidence)

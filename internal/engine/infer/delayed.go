@@ -42,16 +42,15 @@ func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event
 			}
 		}
 	}
-	isDelayed := func(event wire.Event) bool {
-		span := timeline.Range{Start: max(s.visible.Start, event.Time+visibility/2), End: s.contested.End}
-		return event.EffectiveTime < span.End && event.GetLatestReadTime() >= span.Start
+	isDelayed := func(event *wire.Event) bool {
+		return event.GetLatestReadTime() >= max(s.visible.Start, event.Time+visibility/2) && event.EffectiveTime < s.contested.End
 	}
 	for _, tile := range tiles {
 		observation, err := s.observations.ReadObservation(tile, true)
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(observation.Events, isDelayed) {
+		if !containsEvent(observation.Events, isDelayed) {
 			continue
 		}
 		events, err := s.readTile(tile)
@@ -59,7 +58,7 @@ func (s *scope) listDelayedEvents(window *lattice.Window) (delayed []*wire.Event
 			return nil, err
 		}
 		for index := range events {
-			if isDelayed(events[index]) {
+			if isDelayed(&events[index]) {
 				delayed = append(delayed, &events[index])
 			}
 		}

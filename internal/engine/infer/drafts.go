@@ -96,12 +96,12 @@ func (s *Solver) ListWrites(host deployment.HostIndex, tile timeline.Tile, solut
 type visibleReplies struct {
 	Solutions
 	last   timeline.Tile
-	byTile map[timeline.Tile]map[wire.Ref]*wire.Event
+	byTile map[timeline.Tile]*replyIndex
 }
 
 func (v *visibleReplies) FindReply(call *wire.Event) (*wire.Event, error) {
 	if v.byTile == nil {
-		v.byTile = map[timeline.Tile]map[wire.Ref]*wire.Event{}
+		v.byTile = map[timeline.Tile]*replyIndex{}
 	}
 	for tile := timeline.TileAt(call.Time); tile <= v.last; tile++ {
 		if v.byTile[tile] == nil {
@@ -109,14 +109,14 @@ func (v *visibleReplies) FindReply(call *wire.Event) (*wire.Event, error) {
 			if err != nil {
 				return nil, err
 			}
-			v.byTile[tile] = map[wire.Ref]*wire.Event{}
+			v.byTile[tile] = new(replyIndex)
 			for index := len(observation.Events) - 1; index >= 0; index-- {
 				if reply := &observation.Events[index]; reply.Call != nil {
-					v.byTile[tile][*reply.Call] = reply
+					v.byTile[tile].addReply(reply)
 				}
 			}
 		}
-		if reply := v.byTile[tile][call.Ref()]; reply != nil {
+		if reply := v.byTile[tile].findReply(call); reply != nil {
 			return reply, nil
 		}
 	}

@@ -87,8 +87,10 @@ func (e *estimate) estimateOrigins(moves []move) {
 		}
 	}
 	classes := chosen.ListPathClasses(e.marginals, func(edge int32) uint64 { return e.hashFailure(e.labels[e.run][edge]) })
+	isReplayed := false // e.replayer holds the steps of moves
 	for _, class := range classes {
 		classMoves := moves
+		isReplayed = class.Key == chosenKey && moves[0].action == lattice.Start
 		if class.Key != chosenKey {
 			e.rivalMoves = e.appendMoves(e.rivalMoves[:0], e.run, class.Path)
 			classMoves = e.rivalMoves
@@ -96,7 +98,9 @@ func (e *estimate) estimateOrigins(moves []move) {
 		votes = e.addVotes(votes, classMoves, class.Probability*ownOdds/float64(e.totalOdds))
 	}
 	r := &e.replayer
-	r.replayCauses(moves)
+	if !isReplayed {
+		r.replayCauses(moves)
+	}
 	for index := range r.steps {
 		if r.steps[index].HasFailed() && r.details[index].instruction != nil {
 			moves[r.details[index].move].origin = e.countVotes(votes, r.hashPath(index), r.hashPath(r.findOrigin(index)))

@@ -48,9 +48,9 @@ func (a *assembly) followWait(wait timeline.Range) error {
 		return err
 	}
 	host, handler := a.parts[0].host, a.parts[0].moves[0].program
-	mayContinue := func(message wire.Event) bool {
-		return message.Outbound && message.Kind != wire.KindReply && wait.Contains(message.Time) && host.CanSend(handler, &message) &&
-			slices.ContainsFunc(a.members, func(member move) bool { return mayShareRun(member.event, &message) })
+	mayContinue := func(message *wire.Event) bool {
+		return message.Outbound && message.Kind != wire.KindReply && wait.Contains(message.Time) && host.CanSend(handler, message) &&
+			slices.ContainsFunc(a.members, func(member move) bool { return mayShareRun(member.event, message) })
 	}
 	isBounded, budget := !a.members[0].event.Outbound && a.members[0].reply != nil, maxWaitScans
 	for tile := timeline.TileAt(wait.Start); tile.Range().Start < wait.End && (isBounded || budget > 0); tile++ {
@@ -61,7 +61,7 @@ func (a *assembly) followWait(wait timeline.Range) error {
 		if err != nil {
 			return err
 		}
-		if budget -= len(observation.Events); slices.ContainsFunc(observation.Events, mayContinue) {
+		if budget -= len(observation.Events); containsEvent(observation.Events, mayContinue) {
 			a.addTiles(tile.Range().Start, tile.Range().Start)
 			if err := a.visitTiles(); err != nil {
 				return err
@@ -100,10 +100,10 @@ func (a *assembly) followStuckCalls() error {
 			start = max(start, member.event.Time)
 		}
 	}
-	mayReport := func(failure wire.Event) bool {
+	mayReport := func(failure *wire.Event) bool {
 		return failure.Outbound && failure.Failure && failure.Kind == wire.KindEvent && failure.Time > a.members[0].event.Time &&
 			slices.ContainsFunc(stuck, func(call move) bool {
-				return slices.ContainsFunc(host.ListFailureSenders(&failure), func(sender *program.Program) bool { return sender.Awaits(host.Programs[call.program.Index]) })
+				return slices.ContainsFunc(host.ListFailureSenders(failure), func(sender *program.Program) bool { return sender.Awaits(host.Programs[call.program.Index]) })
 			})
 	}
 	end, budget := start+maxTimeoutLookback, maxWaitScans
@@ -117,7 +117,7 @@ func (a *assembly) followStuckCalls() error {
 		if err != nil {
 			return err
 		}
-		if budget -= len(observation.Events); !slices.ContainsFunc(observation.Events, mayReport) {
+		if budget -= len(observation.Events); !containsEvent(observation.Events, mayReport) {
 			continue
 		}
 		a.addTiles(tile.Range().Start, tile.Range().Start)

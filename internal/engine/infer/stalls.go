@@ -35,7 +35,8 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 	}
 	timelyCounts := p.countTimelyCalls()
 	p.countTimelyActivations(timelyCounts, suspects)
-	if !p.mayHaveStall(suspects, stalledCounts, timelyCounts) {
+	mayStall := p.markPossibleStalls(suspects, stalledCounts, timelyCounts)
+	if !slices.Contains(mayStall, true) {
 		return nil
 	}
 	evidence := p.probeStalls(suspects)
@@ -59,7 +60,7 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 				ownCount += float64(weight * run.computePosterior(component, rates))
 			}
 		}
-		if ownCount >= minStallCount && rate >= minStallRate {
+		if mayStall[component] && ownCount >= minStallCount && rate >= minStallRate {
 			bits := int32((logspace.Bit/2 - logspace.Log(rate)) / logspace.Bit)
 			stalls = append(stalls, program.Stall{Component: p.window.Host.Components[component], Bits: max(bits, 1)})
 		}
@@ -67,8 +68,8 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 	return stalls
 }
 
-// mayHaveStall reports whether some component would count as stalled if each suspect that can reach it had a stall there, and no other run.
-func (p *problem) mayHaveStall(suspects []int, stalledCounts, timelyCounts []float64) bool {
+// markPossibleStalls returns, by component, whether it would count as stalled if each suspect that can reach it had a stall there, and no other run.
+func (p *problem) markPossibleStalls(suspects []int, stalledCounts, timelyCounts []float64) []bool {
 	counts, otherCounts, isReached := slices.Clone(stalledCounts), make([]float64, len(stalledCounts)), make([]bool, len(stalledCounts))
 	for run, labels := range p.labels {
 		clear(isReached)
@@ -88,12 +89,11 @@ func (p *problem) mayHaveStall(suspects []int, stalledCounts, timelyCounts []flo
 			}
 		}
 	}
+	mayStall := make([]bool, len(counts))
 	for component, count := range counts {
-		if count >= minStallCount && count/(count+max(timelyCounts[component], otherCounts[component])+1) >= minStallRate {
-			return true
-		}
+		mayStall[component] = count >= minStallCount && count/(count+max(timelyCounts[component], otherCounts[component])+1) >= minStallRate
 	}
-	return false
+	return mayStall
 }
 
 // markReachable sets isReached for the component of handler, and for those of its hidden receivers.

@@ -15,8 +15,8 @@ import (
 // The tiles of a host are mostly solved in order, and each solve reads two tiles of the previous one. Their indexes are
 // kept. An index is a pure function of an immutable observation and the host's programs, so no result depends on that.
 
-// maxCachedTiles bounds the indexes that are kept for one host.
-const maxCachedTiles = 8
+// maxCachedTiles bounds the indexes that are kept for one host. Beyond usualCachedTiles, only those of the latest solve are kept.
+const maxCachedTiles, usualCachedTiles = 24, 8
 
 // tileCache holds the indexes of the tiles of one host.
 type tileCache struct {
@@ -94,9 +94,10 @@ func (p *problem) releaseTiles(host deployment.HostIndex) {
 			}
 		}
 	}
-	if cache != nil && len(cache.entries) > maxCachedTiles {
+	if cache != nil && len(cache.entries) > usualCachedTiles {
 		slices.SortFunc(cache.entries, func(a, b *indexedTile) int { return cmp.Compare(b.tile, a.tile) })
-		cache.entries = slices.Delete(cache.entries, maxCachedTiles, len(cache.entries))
+		earliest := slices.DeleteFunc(cache.entries[usualCachedTiles:], func(entry *indexedTile) bool { return !entry.isUsed })
+		cache.entries = slices.Delete(cache.entries, min(usualCachedTiles+len(earliest), maxCachedTiles), len(cache.entries))
 	}
 	p.solver.tileCaches[host].Store(cache)
 	p.tiles = nil

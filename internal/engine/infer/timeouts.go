@@ -53,7 +53,7 @@ type timeoutSearch struct {
 	scanned         [][]wire.Event
 	// triggers holds the received calls that are open for at least minStall.
 	triggers []openCall
-	replies  map[wire.Ref]*wire.Event
+	replies  replyIndex
 }
 
 // hasTimeoutSymptom reports whether several messages of the solved problem suggest a timeout that the model lacks.
@@ -72,6 +72,9 @@ func (p *problem) hasTimeoutSymptom(hasStalls bool) bool {
 			reportCount++
 		} else if call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) && !p.isAwaited(index) {
 			overdueCount++
+		}
+		if overdueCount+reportCount >= minTimeoutSamples {
+			return true
 		}
 	}
 	// The timeouts that a structure states explain slow failures well enough.
@@ -99,7 +102,7 @@ func (p *problem) isAwaited(call int32) bool {
 
 // findTimeouts sets the Reports, Timeouts and MinTimeouts of found, given its Stalls, from the visible tiles and those before them.
 func (s *scope) findTimeouts(found *program.Disturbance) error {
-	search := timeoutSearch{scope: s, replies: map[wire.Ref]*wire.Event{}}
+	search := timeoutSearch{scope: s}
 	if search.listSites(found.Stalls); len(search.sites) == 0 {
 		return nil
 	}
@@ -180,8 +183,8 @@ func (t *timeoutSearch) addEvents(events []wire.Event) (first int64) {
 		event := &events[index]
 		call := openCall{event, event.Time, t.visible.End}
 		if event.Call != nil {
-			t.replies[*event.Call] = event
-		} else if reply := t.replies[event.Ref()]; reply != nil {
+			t.replies.addReply(event)
+		} else if reply := t.replies.findReply(event); reply != nil {
 			call.end = reply.Time
 			t.addUndelivered(call, reply)
 		}
@@ -330,7 +333,7 @@ func (t *timeoutSearch) boundByOpenTriggers(site *callSite) delay.Ticks {
 		isDirect := func(call openCall) bool {
 			return call.start >= trigger.start && call.start-trigger.start < competingCallDistance && mayShareRun(trigger.Event, call.Event)
 		}
-		reply := t.replies[trigger.Ref()]
+		reply := t.replies.findReply(trigger.Event)
 		for _, calls := range [...][]openCall{site.overdue, site.unseen} {
 			switch index := slices.IndexFunc(calls, isDirect); {
 			case index < 0:

@@ -28,6 +28,8 @@ const (
 	waitBudgetDivisor = 4
 	// maxCutRuns is the number of cut lattices above which that search is skipped, since the cuts explain what is left.
 	maxCutRuns = 16
+	// minBlockedRuns is the number of implausible runs from which blocked flows are searched before the lattices are widened.
+	minBlockedRuns = 2
 	// maxStallProbes bounds the runs that are searched for a stalled component, and probeBudgetDivisor gives their share of one budget.
 	maxStallProbes     = 24
 	probeBudgetDivisor = 8

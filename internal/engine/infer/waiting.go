@@ -22,12 +22,12 @@ type waitSearch struct {
 	// found holds, by message, the events of those runs.
 	found [][]*wire.Event
 	// replies holds those of the tiles that the search has passed.
-	replies map[wire.Ref]*wire.Event
+	replies replyIndex
 }
 
 // addWaitingRuns adds to the scope the runs that can have waited until one of unexplained, and returns the events that start them.
 func (s *scope) addWaitingRuns(window *lattice.Window, unexplained []*wire.Event) (starts []*wire.Event, err error) {
-	search := waitSearch{scope: s, messages: unexplained, found: make([][]*wire.Event, len(unexplained)), replies: map[wire.Ref]*wire.Event{}}
+	search := waitSearch{scope: s, messages: unexplained, found: make([][]*wire.Event, len(unexplained))}
 	for _, message := range unexplained {
 		// After a profiled wait, findDistantCauses has ranked the candidates by their keys and times.
 		isSearched := isSentRequest(message) && !slices.ContainsFunc(s.host.ListCauses(message), isLongWait)
@@ -114,11 +114,11 @@ func (w *waitSearch) scanEvents(events []wire.Event, isContiguous bool) (hasOpen
 		event := &events[index]
 		if event.Kind == wire.KindReply {
 			if event.Call != nil {
-				w.replies[*event.Call] = event
+				w.replies.addReply(event)
 			}
 			continue
 		}
-		reply := w.replies[event.Ref()]
+		reply := w.replies.findReply(event)
 		if reply == nil && !isContiguous || reply != nil && reply.Time < w.core.Start && !reply.Failure {
 			continue
 		}

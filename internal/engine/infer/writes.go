@@ -361,9 +361,9 @@ func (a *assembly) resolveQueued(run *Run, index int) error {
 		step.Block = &blocks[0]
 	}
 	observation, err := a.solutions.ReadObservation(tile, true)
-	if err == nil && event.Kind != wire.KindReply && run.Steps[0].Event != nil && slices.ContainsFunc(observation.Events, func(other wire.Event) bool {
+	if err == nil && event.Kind != wire.KindReply && run.Steps[0].Event != nil && containsEvent(observation.Events, func(other *wire.Event) bool {
 		return other.MaxQueueDelay > 0 && other.Type == event.Type && other.ID.Flow == event.ID.Flow && other.ID != event.ID &&
-			countSharedValues(&other, run.Steps[0].Event) >= countSharedValues(event, run.Steps[0].Event)
+			countSharedValues(other, run.Steps[0].Event) >= countSharedValues(event, run.Steps[0].Event)
 	}) {
 		run.boundWrite(index, orderedMatchConfidence)
 	}
@@ -405,7 +405,7 @@ func (a *assembly) findBlockOfMessage(locator BlockLocator, step *Step) (*wire.B
 				return &block, err
 			}
 		}
-		if slices.ContainsFunc(observation.Events, func(reply wire.Event) bool { return reply.Call != nil && *reply.Call == event.Ref() }) {
+		if containsEvent(observation.Events, func(reply *wire.Event) bool { return reply.Call != nil && *reply.Call == event.Ref() }) {
 			break
 		}
 	}

@@ -170,17 +170,25 @@ func (c Curve) Limits() (long, tail Ticks) {
 	return restore(c.table.long), restore(c.table.tail)
 }
 
-// Peak returns the highest density, or 0 for the zero Curve.
-func (c Curve) Peak() float32 {
+// maxExactUncertainty is the uncertainty up to which Density does not average.
+const maxExactUncertainty = 8 * Microsecond
+
+// Peak returns an upper bound of Density for an uncertainty of at least minUncertainty, or 0 for the zero Curve.
+func (c Curve) Peak(minUncertainty Ticks) float32 {
 	if c.table == nil {
 		return 0
 	}
-	return float32(c.table.peak * c.speed)
+	peak := float32(c.table.peak * c.speed)
+	if minUncertainty > maxExactUncertainty {
+		// The divisor is less than the width of the average, which allows for rounding.
+		return min(peak, 1/float32(1.99*float32(minUncertainty)))
+	}
+	return peak
 }
 
 // Density returns the probability per tick of a delay t, averaged over t ± uncertainty.
 func (c Curve) Density(t, uncertainty Ticks) float32 {
-	if uncertainty > 8*Microsecond {
+	if uncertainty > maxExactUncertainty {
 		// The wider window allows for an uncertainty that is understated.
 		return float32(0.9*c.averageDensity(t, uncertainty)) +
 			float32(0.1*c.averageDensity(t, uncertainty+min(2*uncertainty, Millisecond/2)))

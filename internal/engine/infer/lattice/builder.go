@@ -164,6 +164,8 @@ type frame struct {
 	lastingFaultScore, abortScore logspace.Score
 	// detached: steps that come later in program order need not wait for this activation.
 	detached bool
+	// isInAssumedRetry: it executes a later iteration of a loop with program.Instruction.IsAssumedRetry.
+	isInAssumedRetry bool
 	// future holds the streams of the instructions that follow the activation in program order.
 	future program.StreamSet
 }

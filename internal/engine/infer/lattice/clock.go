@@ -182,8 +182,10 @@ func (c *clock) findCurves(condition delay.Condition) curves {
 	return curves{c[0].chain.Curve(condition), c[1].chain.Curve(condition)}
 }
 
-// findPeak returns an upper bound of the log density.
-func (c *curves) findPeak() logspace.Score { return logspace.Log(float64(c[0].Peak() + c[1].Peak())) }
+// findPeak returns an upper bound of the log density of any Timing that is measured from at, whose curves c holds.
+func (c *curves) findPeak(at *clock) logspace.Score {
+	return logspace.Log(float64(c[0].Peak(at[0].uncertainty) + c[1].Peak(at[1].uncertainty)))
+}
 
 // Score returns the log density of the timing under condition.
 func (t *Timing) Score(condition delay.Condition) logspace.Score {

@@ -180,6 +180,7 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 	isRetry := instruction.IsAssumedRetry && !slices.ContainsFunc(states, func(s state) bool { return s.failed })
 	for iteration := 1; len(states) > 0; iteration++ {
 		f.iteration = uint8((int(outerIteration)*7 + iteration - 1) % retryIteration)
+		f.isInAssumedRetry = instruction.IsAssumedRetry && iteration > 1
 		firstLabel := int32(len(b.labels))
 		states, result = b.extractStates(b.executeBlock(f, instruction.Branches[0], states), result, isStopped)
 		if iteration >= instruction.MaxIterations {
@@ -202,7 +203,7 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 			return isKept && s.lastLabel >= firstLabel && s.score >= b.loopExits[b.findStratum(s)]-b.Beam.Margin
 		})
 	}
-	f.iteration, b.loopExits = outerIteration, outerExits
+	f.iteration, f.isInAssumedRetry, b.loopExits = outerIteration, false, outerExits
 	return b.mergeStates(b.concatenateStates(result, states))
 }
 

@@ -1,6 +1,8 @@
 package lattice
 
 import (
+	"slices"
+
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 )
@@ -20,7 +22,9 @@ func IsRetry(iteration uint8) bool { return iteration >= retryIteration }
 
 // sendWithRetries is sendAttempt, repeated for the states in which the call has failed.
 func (b *Builder) sendWithRetries(f *frame, instruction *program.Instruction, states []state) []state {
-	if instruction.Operation != program.Call || !b.Beam.AssumesWaits && !b.Window.faults.hasConnectionFailure && !instruction.IsMined && !instruction.IsTimeoutRevealed {
+	// The first iteration of an assumed retry has all further attempts already.
+	if instruction.Operation != program.Call || f.isInAssumedRetry ||
+		!b.Beam.AssumesWaits && !b.Window.faults.hasConnectionFailure && !instruction.IsMined && !instruction.IsTimeoutRevealed {
 		return b.sendAttempt(f, instruction, states)
 	}
 	iteration, hadFailed := f.iteration, false
@@ -39,6 +43,13 @@ func (b *Builder) sendWithRetries(f *frame, instruction *program.Instruction, st
 	}
 	f.iteration = iteration
 	return result
+}
+
+// retriesAmongAttempts reports whether a narrow search repeats the call of at after a wait, on a stream with many connection attempts.
+// A pool makes one for each call, and none has a field. Each then fits equally well, so a wide beam would only multiply them.
+func (b *Builder) retriesAmongAttempts(at *sendInstruction, states []state) bool {
+	return (IsRetry(at.iteration) || at.isInAssumedRetry) && !b.Beam.Exhaustive && b.Window.streams[at.targets.Stream].attemptCount > b.Beam.OuterWidth &&
+		slices.ContainsFunc(states, func(s state) bool { return s.clock.isWaiting() })
 }
 
 // countAttempts returns how often the search lets an activation send call.

@@ -57,7 +57,7 @@ func (b *Builder) scanStream(at *sendInstruction, s *state, normalizer logspace.
 	threshold := b.thresholds[b.findStratum(s)] - s.score
 	best := logspace.Impossible
 	// No timing scores above peak, which falls once the scan has passed the typical delay.
-	peak := under.findPeak()
+	peak := under.findPeak(&s.clock)
 	content := b.boundContentScore(at, s)
 	// Only an uncertain event before earliest can match, so those do not count toward maxScan.
 	end := findFirstCandidate(stream.candidates, earliest) + maxScan*len(at.targets.Remote)
@@ -83,6 +83,11 @@ func (b *Builder) scanStream(at *sendInstruction, s *state, normalizer logspace.
 		event, fieldLimit := &b.Window.Events[entry.event], content.highest
 		if entry.values&content.expected != content.expected {
 			fieldLimit = content.mismatch
+		} else if event.tokenCount == 0 {
+			fieldLimit = content.withoutFields
+		}
+		if normalizer+peak+fieldLimit < threshold && (event.tokenCount == 0 || s.clock.isWaiting()) {
+			continue // any other is timed, so that peak keeps falling
 		}
 		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest ||
 			entry.time-event.Uncertainty > latest {
@@ -150,10 +155,10 @@ func (b *Builder) scanLosses(at *sendInstruction, s *state) {
 	}
 }
 
-// contentBound holds about the most that scoreContent can give any event, and one that lacks an expected value.
+// contentBound holds about the most that scoreContent can give any event, one that lacks an expected value, and one without fields.
 type contentBound struct {
-	highest, mismatch logspace.Score
-	expected          valueFilter
+	highest, mismatch, withoutFields logspace.Score
+	expected                         valueFilter
 }
 
 func (b *Builder) boundContentScore(at *sendInstruction, s *state) (bound contentBound) {
@@ -161,10 +166,11 @@ func (b *Builder) boundContentScore(at *sendInstruction, s *state) (bound conten
 	if at.instruction.Destination.Slot != program.NoSlot {
 		ratio = float64(len(at.targets.Remote) + len(at.targets.Hidden))
 	}
+	bound.withoutFields = logspace.Log(ratio)
 	for index := range at.instruction.Bindings {
 		binding := &at.instruction.Bindings[index]
 		if expected, matchProbability := s.predictField(binding); expected < 0 || expected == 0 && binding.Dependent != nil {
-			return contentBound{highest: maxFieldScore}
+			return contentBound{highest: maxFieldScore, withoutFields: bound.withoutFields}
 		} else if expected > 0 {
 			frequency := b.Window.estimateFrequency(at.instruction.Type, binding.Field, expected)
 			ratio, penalty = ratio/float64(frequency), max(penalty, float64((1-matchProbability)*frequency))

@@ -15,6 +15,10 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	at := &sendInstruction{frame: f, instruction: instruction, targets: &f.program.Targets[instruction.Index], to: to}
 	readyCount := len(states)
 	states = b.addDeferredStates(at, states)
+	fullWidth := b.Beam.Width
+	if b.retriesAmongAttempts(at, states) {
+		b.Beam.Width = min(fullWidth, b.Beam.OuterWidth)
+	}
 	b.findMatches(at, states)
 	b.work, b.scanCount = b.work+b.scanCount/4, 0
 	result := b.allocateStates()
@@ -31,7 +35,7 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 		s.addBias(b.scorePreference(found.event) - excess)
 		result = b.consumeMatch(at, &s, found, forkMark, result)
 	}
-	states = states[:readyCount]
+	states, b.Beam.Width = states[:readyCount], fullWidth
 	result = b.writeToSilentPeers(at, states, b.writeToBlockedFlows(at, states, result))
 	if b.Beam.Exhaustive {
 		for index := range result {
@@ -126,7 +130,8 @@ func (b *Builder) consumeMatch(at *sendInstruction, s *state, found *match, fork
 	s.assignDestination(&instruction.Destination, found.to)
 	s.clock = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}
 	s.previous = instruction.Type
-	if at.to != deployment.UnknownComponent && at.to == b.Window.listFanoutPeers(at.targets)[0] {
+	// After a wait, any wire message dates the rest of its fanout, since the one to the first peer can be unsent.
+	if at.to != deployment.UnknownComponent && (at.to == b.Window.listFanoutPeers(at.targets)[0] || b.forks[s.fork].start.isWaiting()) {
 		progress := b.forks[s.fork]
 		progress.start = s.clock
 		s.fork = b.saveFork(forkMark, &progress)

@@ -30,6 +30,7 @@ type streamEvents struct {
 	losses         []loss
 	maxUncertainty delay.Ticks // of the candidates
 	lastFailure    delay.Ticks
+	attemptCount   int // of the candidates that are connection attempts
 }
 
 func (s *streamEvents) reset() {
@@ -53,7 +54,7 @@ func (s *streamEvents) appendTile(tile *streamEvents, offset delay.Ticks, first 
 			to:       next.to,
 		})
 	}
-	s.maxUncertainty = max(s.maxUncertainty, tile.maxUncertainty)
+	s.maxUncertainty, s.attemptCount = max(s.maxUncertainty, tile.maxUncertainty), s.attemptCount+tile.attemptCount
 	if tile.lastFailure != noTime {
 		s.lastFailure = tile.lastFailure + offset
 	}

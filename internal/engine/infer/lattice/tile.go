@@ -299,6 +299,9 @@ func (x *Indexer) addToStreams(source *wire.Event, message *Message, index int32
 			to:     to,
 			values: makeValueFilter(x.tokens[message.firstToken:]),
 		})
+		if message.IsConnectionAttempt() {
+			target.attemptCount++
+		}
 		target.maxUncertainty = max(target.maxUncertainty, message.Uncertainty)
 		message.Stream, message.isAmbiguous = streamIndex, message.Stream >= 0 || source.MaxQueueDelay > 0
 		if message.IsFailure {
