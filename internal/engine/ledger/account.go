@@ -73,13 +73,16 @@ func (s *replySearch) selectHole(searched timeline.Range, isFinal bool) (span ti
 		}
 	}
 	slices.SortStableFunc(holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
-	account := s.readAccount(timeline.TileAt(searched.End - 1))
+	last := timeline.TileAt(searched.End - 1)
+	first := slices.IndexFunc(holes, isCandidate)
+	if status, isDecided := s.classifyEarly(holes[:first+1], last); isDecided {
+		return holes[first].Span.Intersect(searched), status
+	}
+	account := s.readAccount(last)
 	account.hasStall = account.countSurplusCalls(holes, s.call.ID.Flow.Transport) > 0
 	var rivals []wire.Ref // the other calls that are open at the current hole, in time order
 	for _, hole := range holes {
-		for len(account.openCalls) > 0 && account.openCalls[0].Time < hole.Span.End-1 { // a call that reveals the hole follows it
-			rivals, account.openCalls = append(rivals, account.openCalls[0]), account.openCalls[1:]
-		}
+		rivals = account.takeOpenCalls(rivals, hole)
 		minCount, maxCount := account.countMessages(hole, s.call.ID.Flow.Transport)
 		if isCandidate(hole) {
 			if status := s.classifyHole(hole, &account, rivals, minCount, maxCount); status != Absent {
@@ -94,6 +97,43 @@ func (s *replySearch) selectHole(searched timeline.Range, isFinal bool) (span ti
 		span = timeline.Range{}
 	}
 	return span, MissedOrLate
+}
+
+// classifyEarly returns the result of classifyHole for the last of holes, if the tiles before last already decide it. Later tiles can
+// only close rivals, answer later calls and lower the smallest size. None of that takes a prompt hole from the call, so most lookups
+// restore a few tiles instead of all within SettleDelay.
+func (s *replySearch) classifyEarly(holes []Hole, last timeline.Tile) (status Status, isDecided bool) {
+	hole, transport, expected := holes[len(holes)-1], s.call.ID.Flow.Transport, ProbablyMissed
+	if s.isOrdered() {
+		expected = Missed
+	} else if hole.Span.Start > s.getPromptEnd() || transport == wire.UDP && isIdleHole(hole) {
+		return status, false
+	}
+	for tile := timeline.TileAt(hole.Span.End); tile < last; tile++ {
+		account := s.readAccount(tile)
+		if transport == wire.TCP && account.largestSize == 0 {
+			continue // the first size lowers the number of messages in a hole
+		}
+		var rivals []wire.Ref
+		for _, earlier := range holes[:len(holes)-1] {
+			_, maxCount := account.countMessages(earlier, transport)
+			rivals = account.takeOpenCalls(rivals, earlier)
+			rivals = rivals[:max(0, len(rivals)-maxCount)]
+		}
+		minCount, maxCount := account.countMessages(hole, transport)
+		if s.classifyHole(hole, &account, account.takeOpenCalls(rivals, hole), minCount, maxCount) == expected {
+			return expected, true
+		}
+	}
+	return status, false
+}
+
+// takeOpenCalls moves the calls that are open at hole from a to the end of rivals.
+func (a *account) takeOpenCalls(rivals []wire.Ref, hole Hole) []wire.Ref {
+	for len(a.openCalls) > 0 && a.openCalls[0].Time < hole.Span.End-1 { // a call that reveals the hole follows it
+		rivals, a.openCalls = append(rivals, a.openCalls[0]), a.openCalls[1:]
+	}
+	return rivals
 }
 
 // classifyHole returns how surely hole, which has from minCount to maxCount messages, holds the reply. It returns Absent if a late reply is

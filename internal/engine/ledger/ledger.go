@@ -137,6 +137,12 @@ func (l *Ledger) FindReply(call *wire.Event) (Lookup, error) {
 	return lookup, nil
 }
 
+// HasReplyIn reports whether an event of tile, lost or not, replies to call.
+func (l *Ledger) HasReplyIn(tile timeline.Tile, call *wire.Event) (bool, error) {
+	search := replySearch{Ledger: l, call: call}
+	return search.readEvents(tile).findReply(call) != nil, search.err
+}
+
 // After an error, every tile is empty and uncovered.
 var (
 	noEvents      = &Events{}

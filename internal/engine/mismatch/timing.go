@@ -53,6 +53,8 @@ type Runs interface {
 	infer.Observations
 	// AssembleRun returns the result of infer.Solver.FindRun for event.
 	AssembleRun(event *wire.Event) (*infer.Run, error)
+	// HasReplyIn is ledger.Ledger.HasReplyIn.
+	HasReplyIn(tile timeline.Tile, call *wire.Event) (bool, error)
 }
 
 // TimingKey identifies a test. Its result depends on nothing else of a run.
@@ -114,7 +116,8 @@ type timingTest struct {
 	*Finder
 	TimingKey
 	runs       Runs
-	slowdowns  map[intervalSource]int64 // in percent; nil until measured
+	voters     map[*wire.Event]*infer.Run // the results of assembleVoter, since a vote is restarted
+	slowdowns  map[intervalSource]int64   // in percent; nil until measured
 	votes      map[ballot]int
 	castCounts map[ballot]int
 	// outageCount counts the voters that show an outage, and so cast no vote.
@@ -125,7 +128,7 @@ type timingTest struct {
 
 // TestTiming returns the mismatch of the handler of key on host, if it has one.
 func (f *Finder) TestTiming(host deployment.HostIndex, key TimingKey, runs Runs) ([]Mismatch, error) {
-	t := timingTest{Finder: f, TimingKey: key, runs: runs}
+	t := timingTest{Finder: f, TimingKey: key, runs: runs, voters: map[*wire.Event]*infer.Run{}}
 	err := t.collectVotes()
 	leader, votes := t.findLeader()
 	if err != nil || votes < requiredVotes || votes*narrowVoteDivisor < t.castCounts[leader] || t.hasOutage() {
@@ -257,30 +260,27 @@ func (t *timingTest) readEvents(tile timeline.Tile) ([]wire.Event, error) {
 	return observation.Events, nil
 }
 
-// assembleVoter returns the run of events[0], an event of tile that the others follow. It returns nil unless that is a received event, or
+// assembleVoter returns the run of trigger, an event of tile. It returns nil unless that is a received event, or
 // a received call whose reply lies in tile or in the ReplyTileCount after it. The search for any other reply could read far ahead.
-func (t *timingTest) assembleVoter(tile timeline.Tile, events []wire.Event) (_ *infer.Run, err error) {
-	trigger := &events[0]
+func (t *timingTest) assembleVoter(tile timeline.Tile, trigger *wire.Event) (run *infer.Run, err error) {
 	if trigger.Outbound || !isExact(trigger) || trigger.Kind != wire.KindEvent && trigger.Kind != wire.KindCall {
 		return nil, nil
 	}
-	for last := tile + timeline.Tile(t.ReplyTileCount); trigger.Kind == wire.KindCall && !hasReply(events, trigger); {
-		if tile++; tile > last {
-			return nil, nil
-		} else if events, err = t.readEvents(tile); err != nil {
-			return nil, err
+	run, isKnown := t.voters[trigger]
+	if isKnown {
+		return run, nil
+	}
+	isVoter := trigger.Kind == wire.KindEvent
+	for last := tile + timeline.Tile(t.ReplyTileCount); !isVoter && tile <= last && err == nil; tile++ {
+		if _, err = t.readEvents(tile); err == nil { // for its coverage
+			isVoter, err = t.runs.HasReplyIn(tile, trigger)
 		}
 	}
-	return t.runs.AssembleRun(trigger)
-}
-
-func hasReply(events []wire.Event, call *wire.Event) bool {
-	for index := range events {
-		if reply := &events[index]; reply.Outbound && reply.Call != nil && reply.Call.Time == call.Time && reply.Call.ID == call.ID {
-			return true
-		}
+	if isVoter {
+		run, err = t.runs.AssembleRun(trigger)
 	}
-	return false
+	t.voters[trigger] = run
+	return run, err
 }
 
 // addTile lets runs of tile vote until they have decided its part.
@@ -296,7 +296,7 @@ func (t *timingTest) addTile(tile timeline.Tile) (eventCount int, err error) {
 			votes >= min(max(initialVotes, 0)+maxTileVotes, requiredVotes) {
 			break
 		}
-		run, err := t.assembleVoter(tile, events[index:])
+		run, err := t.assembleVoter(tile, &events[index])
 		if err != nil {
 			return 0, err
 		} else if run != nil {
@@ -359,7 +359,7 @@ func (t *timingTest) measureSlowdowns(first timeline.Tile) error {
 				continue
 			}
 			var run *infer.Run
-			if run, err = t.assembleVoter(tile, events[index:]); run == nil {
+			if run, err = t.assembleVoter(tile, trigger); run == nil {
 				continue
 			}
 			counts[handler]++
