@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -28,6 +29,8 @@ const (
 	minFutureSilence = int64(10 * time.Second)
 )
 
+var errCatalogReplaced = errors.New("the cluster was restored or recovered during the import")
+
 // ImportConfig configures Import.
 type ImportConfig struct {
 	Config
@@ -43,12 +46,13 @@ type ImportConfig struct {
 
 type importer struct {
 	ImportConfig
-	recording  *capture.Recording
-	epoch      api.Epoch
-	sender     *sender
-	workers    *errgroup.Group
-	startTime  time.Time
-	startIndex uint64 // see api.AgentReport
+	recording *capture.Recording
+	epoch     api.Epoch
+	sender    *sender
+	workers   *errgroup.Group
+	startTime time.Time
+	// initial is the description before the first upload. Its CatalogIndex is the api.AgentReport.StartIndex.
+	initial api.HostDescription
 
 	nextSequence uint64
 	segmentCount int
@@ -76,13 +80,24 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 		config.Logger.Warn("a packet has a time in the future; the silence before it is not covered",
 			"start", formatTime(silence.Start), "end", formatTime(silence.End))
 	}
-	coverage := recording.Coverage()
-	if len(coverage) == 0 {
+	if len(recording.Coverage()) == 0 {
 		config.Logger.Warn("the capture has no packets and covers no time; nothing to upload")
 		return nil
 	}
+	metrics := newMetrics(config.Metrics)
+	for {
+		if err := uploadRecording(ctx, recording, config, metrics); !errors.Is(err, errCatalogReplaced) {
+			return err
+		}
+		config.Logger.Warn("repeating the import", "cause", errCatalogReplaced)
+	}
+}
+
+// uploadRecording is one pass of Import over a recording that covers some time.
+func uploadRecording(parent context.Context, recording *capture.Recording, config ImportConfig, metrics *metrics) error {
+	coverage := recording.Coverage()
 	epoch := api.Epoch{Host: config.Host, Start: coverage[0].Start, End: coverage[len(coverage)-1].End}
-	workers, ctx := errgroup.WithContext(ctx)
+	workers, ctx := errgroup.WithContext(parent)
 	workers.SetLimit(1 + importWorkerCount)
 	var bundles *bundleEncoder
 	if config.Mirror != nil {
@@ -90,7 +105,7 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	}
 	i := &importer{
 		ImportConfig: config, recording: recording, workers: workers, startTime: time.Now(),
-		epoch: epoch, bundles: bundles, sender: newSender(config.Config, newMetrics(config.Metrics)),
+		epoch: epoch, bundles: bundles, sender: newSender(config.Config, metrics),
 	}
 	workers.Go(func() error {
 		if err := i.identifyEpoch(ctx); err != nil {
@@ -105,6 +120,9 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	if err := workers.Wait(); err != nil {
 		return err
 	}
+	if err := i.checkCatalog(parent); err != nil {
+		return err
+	}
 	if rejected := timeline.MergeRanges(i.rejected); len(rejected) > 0 {
 		return input.Errorf("%d of %d segments were not stored: another capture of host %q has the time between %s and %s, in the cluster or in its agent's spool; "+
 			"if that one is wrong, find it with 'kilntrace epoch list' and remove it with 'kilntrace epoch remove'; "+
@@ -114,6 +132,19 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	config.Logger.Info("capture stored", "host", config.Host, "packets", recording.PacketCount(), "segments", i.segmentCount,
 		"start", formatTime(i.epoch.Start), "end", formatTime(i.epoch.End))
 	return nil
+}
+
+// checkCatalog returns errCatalogReplaced if the cluster may lack segments that were acknowledged to this pass.
+func (i *importer) checkCatalog(ctx context.Context) error {
+	if i.initial.ClusterID == "" {
+		return nil
+	}
+	i.ConnectTimeout = 0 // a collector has responded
+	final, err := i.fetchDescription(ctx)
+	if err == nil && (final.ClusterID != i.initial.ClusterID || final.RecoveredAt != i.initial.RecoveredAt) {
+		return errCatalogReplaced
+	}
+	return err
 }
 
 // identifyEpoch sets the id and the range of the epoch and the start index, unless the capture is of another host.
@@ -128,7 +159,7 @@ func (i *importer) identifyEpoch(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	i.startIndex = description.CatalogIndex
+	i.initial = description
 	// The id depends on the coverage. The repetition of an import keeps both.
 	if err := i.setEpochID(description); err != nil || slices.Contains(description.Epochs, api.FormatEpoch(i.epoch.ID)) {
 		return err
@@ -157,12 +188,17 @@ func (i *importer) setEpochID(description api.HostDescription) (err error) {
 	if err := i.recording.WriteContent(digest); err != nil {
 		return err
 	}
-	// An earlier release hashed no metadata. A repetition of its import must have the same id.
-	earlierID := digest.Sum64()
+	// Earlier releases hashed no metadata, or no revision. A repetition of their import has the same id, unless that was removed.
+	earlierIDs := []uint64{digest.Sum64()}
 	err = i.recording.WriteMetadata(digest)
+	if i.Mirror != nil {
+		earlierIDs = append(earlierIDs, digest.Sum64())
+		fmt.Fprint(digest, capture.SplitRevision)
+	}
 	isListed := func(id uint64) bool { return slices.Contains(description.Epochs, api.FormatEpoch(id)) }
-	if i.epoch.ID = digest.Sum64(); isListed(earlierID) && !isListed(i.epoch.ID) {
-		i.epoch.ID = earlierID
+	i.epoch.ID = digest.Sum64()
+	if index := slices.IndexFunc(earlierIDs, isListed); index >= 0 && !isListed(i.epoch.ID) {
+		i.epoch.ID = earlierIDs[index]
 	}
 	return err
 }
@@ -277,7 +313,7 @@ func (i *importer) storeSegments(ctx context.Context, epoch api.Epoch, segments 
 
 // attemptUpload returns the segments to resend, or an error that ends the import.
 func (i *importer) attemptUpload(ctx context.Context, epoch api.Epoch, segments [][]byte) (pending [][]byte, err error) {
-	outcomes, err := i.sender.sendSegments(ctx, epoch, segments, api.AgentReport{Backlog: true, StartIndex: i.startIndex})
+	outcomes, err := i.sender.sendSegments(ctx, epoch, segments, api.AgentReport{Backlog: true, StartIndex: i.initial.CatalogIndex})
 	if api.IsPermanent(err) {
 		return nil, err
 	}

@@ -82,6 +82,8 @@ type AuditFilter struct {
 type AuditSummary struct {
 	// Unreachable lists the collectors whose latest records could not be copied.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// LacksArchived says that a restore has yet to read records from the archive.
+	LacksArchived bool `json:"lacks_archived,omitempty"`
 	// DamagedCount is the number of lines, and of whole files, that could not be read.
 	DamagedCount int `json:"damaged_count,omitempty"`
 	// ExpiredBefore is set if the size limit may have deleted records of the window. They are all earlier.

@@ -26,6 +26,8 @@ type HostDescription struct {
 	IsKnown      bool         `json:"known"`         // the model lists the host
 	Addresses    []netip.Addr `json:"addresses"`
 	ClusterID    string       `json:"cluster_id"`
+	// RecoveredAt changes with each --recover-catalog.
+	RecoveredAt int64 `json:"recovered_at,omitempty"`
 	// CatalogIndex includes every change that was committed before the request.
 	CatalogIndex uint64 `json:"catalog_index"`
 	// Epochs are the ids of the epochs that own some time of the host, as in EpochInfo.

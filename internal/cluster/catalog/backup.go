@@ -49,6 +49,8 @@ type Ancestry struct {
 	Unscanned map[string][]int64 `json:",omitempty"`
 	// Positions is that of the cluster's own backups that it has taken over.
 	Positions Positions `json:",omitempty"`
+	// IsMarked says that only its marker identifies the archive, since a location without the Sources has backups of the cluster too.
+	IsMarked bool `json:",omitempty"`
 	// LacksAuditLog says that the restoration of the audit log has failed, and has to be repeated.
 	LacksAuditLog bool `json:",omitempty"`
 }
@@ -110,14 +112,33 @@ func (b StoredBackup) IsCurrent(all []StoredBackup) bool {
 	return b.getPrecedence(all) == currentPrecedence
 }
 
-// listKeptHolds returns the holds of b without those that a cluster which outlasts it has taken over and released.
+// listKeptHolds returns the holds of b without those that a cluster which outlasts it has taken over and released, or that
+// b has taken over from a cluster which has run longer and released them.
 func (b StoredBackup) listKeptHolds(all []StoredBackup) []api.Hold {
 	return removeMatches(b.Holds, func(hold api.Hold) bool {
-		return slices.ContainsFunc(all, func(other StoredBackup) bool {
-			_, isInherited := slices.BinarySearch(other.Ancestry.HoldIDs, hold.ID)
-			return isInherited && other.outlasts(b) && other.getPrecedence(all) != forkPrecedence &&
-				!slices.ContainsFunc(other.Holds, func(kept api.Hold) bool { return kept.ID == hold.ID })
+		return b.isReleasedBySource(hold.ID, all) || slices.ContainsFunc(all, func(other StoredBackup) bool {
+			return other.hasInherited(hold.ID) && other.outlasts(b) && other.getPrecedence(all) != forkPrecedence && !other.hasHold(hold.ID)
 		})
+	})
+}
+
+func (b Backup) hasHold(id string) bool {
+	return slices.ContainsFunc(b.Holds, func(hold api.Hold) bool { return hold.ID == id })
+}
+
+func (b Backup) hasInherited(holdID string) bool {
+	_, isInherited := slices.BinarySearch(b.Ancestry.HoldIDs, holdID)
+	return isInherited
+}
+
+// isReleasedBySource reports whether b has inherited a hold that a source which has run longer has had, and lacks.
+func (b StoredBackup) isReleasedBySource(holdID string, all []StoredBackup) bool {
+	sources := removeMatches(all, func(other StoredBackup) bool { return b.Ancestry.Sources[other.ClusterID] == 0 })
+	// If no source has the hold, it came from one that has changed since.
+	isAbsent := len(sources) == len(b.Ancestry.Sources) && !slices.ContainsFunc(sources, func(source StoredBackup) bool { return source.hasHold(holdID) })
+	return b.hasInherited(holdID) && slices.ContainsFunc(sources, func(source StoredBackup) bool {
+		return !b.outlasts(source) && source.WrittenAt > b.Ancestry.Sources[source.ClusterID] && !source.hasHold(holdID) &&
+			(isAbsent || source.hasInherited(holdID))
 	})
 }
 

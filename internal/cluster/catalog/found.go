@@ -73,6 +73,16 @@ func (s *State) NewFoundObjects(known KnownDisputes) *FoundObjects {
 	return &FoundObjects{s, known, makeEmptyBackup()}
 }
 
+// ListUnlisted returns the parts of lacking that a segment of epoch with the range span shows to be its time. A segment is archived whole
+// even if its epoch has owned only a part, so one of which h shows that epoch's part adds no removed time.
+func (h Host) ListUnlisted(epoch uint64, span timeline.Range, lacking []timeline.Range) []timeline.Range {
+	unlisted := clipRanges(lacking, span)
+	if len(h.listOwned(epoch, []timeline.Range{span}))+len(clipRanges(h.FindRemoved(epoch).Ranges, span)) > 0 {
+		return timeline.SubtractRanges(unlisted, timeline.SubtractRanges(h.ListRemovedRanges(), h.listOwned(epoch, unlisted)))
+	}
+	return unlisted
+}
+
 // AddFound adds the time of found, unless its epoch was removed or rejected. A later call takes no time of an earlier one. Time that a fork
 // has too is disputed.
 func (f *FoundObjects) AddFound(found EpochRanges, period Period) {

@@ -41,6 +41,9 @@ type Host struct {
 	// Unarchived is unowned time that a restored backup lists as owned, but not as archived: its packets are lost, unless an agent or
 	// an import delivers them again. It stays nil until State.HasProtocol6.
 	Unarchived []timeline.Range `json:",omitempty"`
+	// Skipped is time that a live epoch has delivered to another cluster, or before a recovery, and has not claimed since a restoration was
+	// pending. What is still unowned after that becomes Unarchived.
+	Skipped []timeline.Range `json:",omitempty"`
 	// Adoptable is the time that an epoch has owned before a recovery, and gets back if a collector has its segments. It is sorted and disjoint.
 	Adoptable []Span `json:",omitempty"`
 	// PreferenceIndex is the index of the last Preference since State.HasProtocol6. No command's effect depends on it.
@@ -86,6 +89,8 @@ type Claim struct {
 	// Downtime is further time that Epoch gets, since its owners have recorded it as uncovered. It requires
 	// State.HasProtocol3.
 	Downtime []timeline.Range `json:"downtime,omitempty"`
+	// Skipped adds to Host.Skipped. It requires State.HasProtocol6.
+	Skipped []timeline.Range `json:"skipped,omitempty"`
 }
 
 // ClipSpans returns the parts of the spans that lie in r.
@@ -107,6 +112,14 @@ func listRanges(spans []Span) (ranges []timeline.Range) {
 		ranges = append(ranges, span.Range)
 	}
 	return ranges
+}
+
+// ListUnowned returns the time in r that no epoch owns.
+func (h Host) ListUnowned(r timeline.Range) []timeline.Range {
+	if r.IsEmpty() {
+		return nil
+	}
+	return timeline.SubtractRanges([]timeline.Range{r}, listRanges(h.ClipSpans(r)))
 }
 
 // Ownership describes a range from the view of one epoch. Each field refers to some part of it.

@@ -126,7 +126,19 @@ func (s *State) applyRestoration(restoration Restoration) {
 	}
 	if restoration.Result != nil {
 		s.Archive.RestoredIndex, s.Archive.Ancestry = s.Index, *restoration.Result
+		for name, host := range s.Hosts {
+			if len(host.Skipped) > 0 {
+				s.Hosts[name], s.CoverageIndex = host.resolveSkipped(), s.Index
+			}
+		}
 	}
+}
+
+// resolveSkipped returns h with Skipped in Unarchived, where it is neither owned nor removed.
+func (h Host) resolveSkipped() Host {
+	lost := timeline.SubtractRanges(h.Skipped, append(listRanges(h.Spans), h.ListRemovedRanges()...))
+	h.Unarchived, h.Skipped = timeline.MergeRanges(append(lost, h.Unarchived...)), nil
+	return h
 }
 
 // listUnverified returns the disputed time of h that previous has not evicted under the same owner, and of which the collectors may have

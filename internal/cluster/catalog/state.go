@@ -299,6 +299,11 @@ func (s *State) applyClaim(claim Claim) {
 	host.RepeatedImports = host.listRepeatedImports(claim)
 	host.ImportIndex = max(host.ImportIndex, claim.StartIndex)
 	host.Spans = host.applyClaim(claim)
+	if len(claim.Skipped) > 0 {
+		if host.Skipped = timeline.MergeRanges(slices.Concat(host.Skipped, claim.Skipped)); !s.NeedsRestoration() {
+			host = host.resolveSkipped()
+		}
+	}
 	s.setHost(claim.Epoch.Host, host)
 	s.CoverageIndex = s.Index
 }

@@ -181,7 +181,8 @@ func (n *Node) openServices() error {
 	if log := n.access.GetAuditLog(); log != nil {
 		n.archive.AuditLog = log
 	}
-	n.access.CheckRestored, n.ingest.CheckRestored = n.archive.CheckRestored, n.archive.CheckRestored
+	n.access.CheckRestored, n.ingest.CheckRestored = n.archive.CheckRevocations, n.archive.CheckRestored
+	n.ingest.IsRestorationPending = n.archive.IsRestorationPending
 	n.reader.ReadArchive, n.derived.FetchArchived = n.archive.ReadWindow, n.archive.FetchRecord
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,

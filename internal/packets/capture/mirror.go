@@ -11,6 +11,10 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
+// SplitRevision is part of the id of a tap's import. Raise it whenever a Splitter gives any frame to other hosts than before, since a
+// cluster takes equal ids for equal packets.
+const SplitRevision = 2
+
 // Mirror is a tap that captures several hosts on one clock, as the mirror port of a switch does.
 type Mirror struct {
 	Name  string

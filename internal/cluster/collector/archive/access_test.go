@@ -17,7 +17,7 @@ import (
 func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		directory := t.TempDir()
-		_, err := credentials.Initialize(directory, credentials.Request{})
+		_, err := credentials.Initialize(directory, credentials.Request{AgentHosts: []string{"host"}})
 		testutil.NoError(t, err)
 		loadIdentity := func(name string) *credentials.Identity {
 			identity, err := credentials.Load(filepath.Join(directory, name+".pem"))
@@ -44,12 +44,17 @@ func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 		_, err = connectClient(first, 1, "admin").RevokeCertificate(t.Context(), api.RevocationRequest{Serial: loadIdentity("reader").GetSerial()})
 		testutil.NoError(t, err)
 		time.Sleep(3 * time.Second)
+		first.bucket.damageObjects("audit/", damages["corrupt index"]) // the leader writes them again
+		time.Sleep(3 * time.Second)
 		first.Stop(0, 1, 2)
 
 		first.bucket.failRequests(errOutage)
 		second := startFixture(t, first.bucket, configure)
 		time.Sleep(time.Minute)
 		checkReader(second, http.StatusServiceUnavailable)
+		if _, err := connectClient(second, 0, "agents/host").GetRoster(t.Context()); api.GetStatusCode(err) != http.StatusServiceUnavailable {
+			t.Errorf("an agent, which may be revoked, gets %v, expected status 503", err)
+		}
 		first.bucket.setFaults(bucketFaults{failingDirectory: "audit"}) // which must withhold no other part of the restore
 		time.Sleep(3 * time.Second)
 		checkReader(second, http.StatusForbidden)
@@ -57,6 +62,10 @@ func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 		testutil.NoError(t, err)
 		first.bucket.failKeys(func(key string) bool { return strings.HasPrefix(key, "audit/") })
 		time.Sleep(3 * time.Second)
+		summary, err := connectClient(second, 2, "admin").ReadAuditLog(t.Context(), api.AuditFilter{}, func(api.AuditRecord) error { return nil })
+		if err != nil || !summary.LacksArchived {
+			t.Errorf("summary %+v (%v), expected LacksArchived", summary, err)
+		}
 		first.bucket.setFaults(bucketFaults{})
 		time.Sleep(3 * time.Second)
 		recordCount := 0

@@ -55,7 +55,7 @@ func (s *Service) listAuditObjects(ctx context.Context) (map[string][]auditObjec
 	return byFile, err
 }
 
-// archiveAuditLog writes each file that has grown, and deletes this cluster's shorter copies of it.
+// archiveAuditLog writes each file that has grown, and deletes this cluster's shorter copies of it. Each call also verifies one file, in turn.
 func (s *Service) archiveAuditLog(ctx context.Context) (failure error) {
 	if s.AuditLog == nil {
 		return nil
@@ -64,9 +64,13 @@ func (s *Service) archiveAuditLog(ctx context.Context) (failure error) {
 	if err != nil {
 		return err
 	}
-	clusterID := s.cluster.GetState().ClusterID
-	for name, size := range s.AuditLog.ListFileSizes() {
-		if size == 0 || len(byFile[name]) > 0 && byFile[name][0].size >= size {
+	clusterID, sizes := s.cluster.GetState().ClusterID, s.AuditLog.ListFileSizes()
+	s.auditRoundCount++
+	for index, name := range slices.Sorted(maps.Keys(sizes)) {
+		size, isDue := sizes[name], index == s.auditRoundCount%len(sizes)
+		if size == 0 || slices.ContainsFunc(byFile[name], func(stored auditObject) bool {
+			return stored.size >= size && (!isDue || s.verifyAuditObject(ctx, stored))
+		}) {
 			continue
 		}
 		data, err := s.AuditLog.ReadFile(name)
@@ -76,15 +80,34 @@ func (s *Service) archiveAuditLog(ctx context.Context) (failure error) {
 		}
 		key := auditObject{clusterID, name, int64(len(data)), xxh3.Hash(data)}.getKey()
 		if err := s.putVerified(ctx, key, data); err != nil {
-			return errors.Join(err, s.deleteObject(ctx, key)) // a damaged object would count as the longest copy
+			if !slices.ContainsFunc(byFile[name], func(stored auditObject) bool { return stored.getKey() == key }) {
+				err = errors.Join(err, s.deleteObject(ctx, key)) // a damaged object would count as the longest copy
+			}
+			return err
 		}
 		for _, shorter := range byFile[name] {
-			if shorter.clusterID == clusterID {
+			if shorter.clusterID == clusterID && shorter.size < int64(len(data)) {
 				failure = cmp.Or(failure, s.deleteObject(ctx, shorter.getKey()))
 			}
 		}
 	}
 	return failure
+}
+
+func (s *Service) readAuditObject(ctx context.Context, stored auditObject) ([]byte, error) {
+	data, err := s.readObject(ctx, stored.getKey(), stored.size)
+	if err != nil {
+		return nil, err
+	} else if err := checkChecksum(data, stored.checksum); err != nil {
+		return nil, fmt.Errorf("read %s: %w", stored.getKey(), err)
+	}
+	return data, nil
+}
+
+// verifyAuditObject reports whether stored can be read.
+func (s *Service) verifyAuditObject(ctx context.Context, stored auditObject) bool {
+	_, err := s.readAuditObject(ctx, stored)
+	return !s.recordError(ctx, verifyOperation, err)
 }
 
 // restoreAuditLog adds the archived records that this collector lacks to its log, from which the others copy them. It fails if
@@ -105,10 +128,8 @@ func (r *restoration) restoreAuditLog(ctx context.Context) (failure error) {
 			}
 			var data []byte
 			err := r.readOrClassify(ctx, func() (err error) {
-				if data, err = r.readObject(ctx, stored.getKey(), stored.size); err != nil {
-					return err
-				}
-				return checkChecksum(data, stored.checksum)
+				data, err = r.readAuditObject(ctx, stored)
+				return err
 			})
 			if err == nil {
 				err, sizes[name] = r.AuditLog.RestoreFile(name, data), stored.size

@@ -29,6 +29,8 @@ const (
 
 var errNoBackup = errors.New("the leader has written no backup of the catalog since the last round")
 
+var errOtherLocation = errors.New("--archive has no backup of this cluster")
+
 // backupObject is what the key of a backup says about it.
 type backupObject struct {
 	clusterID       string
@@ -87,13 +89,13 @@ func (s *Service) recordOutlived(ctx context.Context, state *catalog.State, list
 }
 
 // listBackups fails if the bucket is not the one that has the first backup of this cluster, as with a mistyped URL or a directory that
-// is not mounted.
+// is not mounted. The error is then errOtherLocation.
 func (s *Service) listBackups(ctx context.Context, state *catalog.State) (backupListing, error) {
 	names, err := s.listNames(ctx, backupDirectory)
 	listing, isKnown := backupListing{map[string][]backupObject{}, names}, false
 	for _, name := range names {
 		id, description, _ := strings.Cut(name, ".")
-		isKnown = isKnown || id == state.ClusterID
+		isKnown = isKnown || name == state.ClusterID || id == state.ClusterID && !state.GetArchive().IsMarked
 		backup := backupObject{clusterID: id}
 		_, err := fmt.Sscanf(description, backupNameFormat, &backup.writtenAt, &backup.size, &backup.checksum)
 		if err == nil && path.Base(backup.getKey()) == name && backup.size > 0 && backup.size <= maxBackupSize {
@@ -104,11 +106,14 @@ func (s *Service) listBackups(ctx context.Context, state *catalog.State) (backup
 		slices.SortFunc(backups, func(a, b backupObject) int { return cmp.Compare(b.writtenAt, a.writtenAt) })
 	}
 	if err == nil && !isKnown && state.GetArchive().BackupIndex > 0 {
-		err = fmt.Errorf("--archive has no backup of this cluster; if the URL is right and the backups are lost, create the empty object %s",
-			path.Join(backupDirectory, state.ClusterID))
+		err = fmt.Errorf("%w; check its URL and its mount; to continue with this archive, and restore the other backups in it, create the empty object %s",
+			errOtherLocation, getMarkerKey(state))
 	}
 	return listing, err
 }
+
+// getMarkerKey returns the key of the object that identifies the archive of a cluster in place of its backups.
+func getMarkerKey(state *catalog.State) string { return path.Join(backupDirectory, state.ClusterID) }
 
 // checkLocation returns the error of listBackups.
 func (s *Service) checkLocation(ctx context.Context, state *catalog.State) error {
@@ -145,6 +150,8 @@ func (s *Service) readBackup(ctx context.Context, backup backupObject) ([]byte, 
 
 // updateBackup makes the latest backup an intact one of the current catalog, and deletes the oldest.
 func (s *Service) updateBackup(ctx context.Context) error {
+	s.backupMutex.Lock()
+	defer s.backupMutex.Unlock()
 	writtenAt := s.cluster.GetTime().UnixNano()
 	listing, err := s.listBackups(ctx, s.cluster.GetState())
 	if err != nil {
@@ -183,7 +190,7 @@ func (s *Service) updateBackup(ctx context.Context) error {
 			}
 		}
 	}
-	s.backedUpIndex = state.Index
+	s.backedUpIndex.Store(state.Index)
 	if lacksBackup(*state.Archive, math.MaxInt64) {
 		_, err = s.proposeUpdate(ctx, catalog.ArchiveUpdate{BackupIndex: state.Index})
 	}

@@ -168,6 +168,14 @@ func (b *memoryBucket) getObjects(prefix string) map[string][]byte {
 	return objects
 }
 
+// replaceObjects replaces all objects, and returns the previous ones.
+func (b *memoryBucket) replaceObjects(objects map[string][]byte) map[string][]byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	objects, b.objects = b.objects, objects
+	return objects
+}
+
 // damageObjects replaces the objects whose keys start with prefix. A nil result deletes one.
 func (b *memoryBucket) damageObjects(prefix string, damage func([]byte) []byte) {
 	for key, data := range b.getObjects(prefix) {

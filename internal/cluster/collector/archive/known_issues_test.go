@@ -5,39 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
-	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/cluster/collector"
-	"kilntrace/internal/cluster/collector/collectortest"
-	"kilntrace/internal/packets/capture/capturetest"
-	"kilntrace/internal/packets/segment"
 )
-
-func TestImportFillsLostTimeOfAnAgentThatPrecededTheRestore(t *testing.T) {
-	collectortest.RunVirtual(t, func(t *testing.T) {
-		first, live := startFixture(t, newMemoryBucket(), nil), makeLiveEpoch("host", 1)
-		first.uploadTiles(live, 0, 8)
-		first.waitForEviction("host")
-		first.uploadTiles(live, 8, 16)
-		first.Stop(0, 1, 2)
-		first.bucket.failRequests(errOutage)
-		second := startFixture(t, first.bucket, func(config *collector.Config) { config.Retention = archiveRetention / 2 })
-		second.uploadTiles(live, 16, 20)
-		first.bucket.setFaults(bucketFaults{})
-		time.Sleep(3 * time.Second)
-		second.checkComplete(live, 0, 8)
-		filling := makeEpoch("host", 2, 8, 9)
-		data, err := segment.Encode(segment.Header{Host: "host", Epoch: filling.ID, Range: filling.Range()}, makePackets(filling, 8, 9))
-		testutil.NoError(t, err)
-		outcomes, uploadErr := second.uploader.Upload(t.Context(), filling, [][]byte{data}, api.AgentReport{})
-		window, err := second.Client(0).ReadWindow(t.Context(), "host", filling.Range())
-		testutil.NoError(t, err)
-		testutil.ExpectFailure(t, "restore-outage", func(t testing.TB) {
-			if len(capturetest.ReadFrames(t, window.Frames)) != 1 {
-				t.Errorf("after an import with the outcomes %v (%v), the window lacks %v", outcomes, uploadErr, window.Missing)
-			}
-		})
-	})
-}
 
 // The test cluster runs on after its original is lost.
 func TestReleaseOfAHoldInATestClusterIsNotRestored(t *testing.T) {

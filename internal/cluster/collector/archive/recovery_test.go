@@ -1,7 +1,9 @@
 package archive_test
 
 import (
+	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +24,9 @@ func (f *fixture) recoverCatalog() {
 	f.Stop(0, 1, 2)
 	f.startRecovery()
 	f.Restart(1, 2)
-	f.WaitUntilReady()
+	collectortest.WaitUntil(f.t, "every collector has the recovered catalog", func() bool {
+		return !slices.ContainsFunc(f.Nodes, func(node *collector.Node) bool { return node.CheckIsolation() != nil })
+	})
 }
 
 // startRecovery starts collector 0 with --recover-catalog.
@@ -168,5 +172,22 @@ func TestCollectorSurvivesARecoveryFromBeforeTheAttachment(t *testing.T) {
 		f.bucket.setFaults(bucketFaults{})
 		time.Sleep(retention)
 		f.checkComplete(imported, 0, 16)
+	})
+}
+
+func TestRecoveredClusterAnswersNothingBeforeItHasReadItsBackup(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, newMemoryBucket(), nil)
+		time.Sleep(time.Second)
+		f.bucket.failRequests(errOutage)
+		f.recoverCatalog()
+		f.uploadTiles(imported, 0, 4)
+		time.Sleep(retention / 2)
+		if err := f.Nodes[1].SyncCatalog(t.Context()); api.GetStatusCode(err) != http.StatusServiceUnavailable {
+			t.Errorf("a query begins with %v, expected status 503", err)
+		}
+		f.bucket.setFaults(bucketFaults{})
+		time.Sleep(time.Second)
+		testutil.NoError(t, f.Nodes[1].SyncCatalog(t.Context()))
 	})
 }

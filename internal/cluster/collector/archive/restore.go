@@ -27,12 +27,19 @@ type restoration struct {
 // restoreBackups, on the leader, adds to the catalog what the archive has of it and of its predecessors. These are all other clusters at
 // the attachment, and later those whose backups had ended by then, but were not listed or readable. After an error it can be repeated.
 func (s *Service) restoreBackups(ctx context.Context) error {
+	s.backupMutex.Lock()
+	defer s.backupMutex.Unlock()
 	state, err := s.cluster.SyncState(ctx)
 	if err != nil {
 		return err
 	}
 	r := &restoration{Service: s, state: state, ancestry: state.GetArchive().Ancestry, now: s.cluster.GetTime().UnixNano()}
-	if r.listing, err = s.listBackups(ctx, state); err != nil {
+	r.listing, err = s.listBackups(ctx, state)
+	isMoved := errors.Is(err, errOtherLocation) && r.isMountedLate()
+	if isMoved {
+		err = s.putVerified(ctx, getMarkerKey(state), []byte(state.ClusterID))
+	}
+	if err != nil {
 		return err
 	}
 	isFirst := !state.IsAttached() && len(r.listing.byCluster[state.ClusterID]) == 0
@@ -49,6 +56,9 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 	predecessors, err := r.readPredecessors(ctx, isFirst)
 	if err != nil {
 		return err
+	}
+	if len(predecessors) > 0 && (isMoved || slices.Contains(r.listing.names, state.ClusterID)) {
+		r.ancestry.IsMarked = true
 	}
 	if err := r.restorePredecessors(ctx, predecessors); err != nil {
 		return err
@@ -75,6 +85,19 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 			"after_recovery", state.IsRecovering())
 	}
 	return err
+}
+
+// isMountedLate reports whether the cluster has attached an archive without backups and has evicted nothing to it, whereas the present
+// one has a cluster that had ended before. A mount point that is still empty looks like a new archive.
+func (r *restoration) isMountedLate() bool {
+	for _, host := range r.state.Hosts {
+		if len(host.Evicted) > 0 {
+			return false
+		}
+	}
+	return len(r.ancestry.Sources) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(r.listing.byCluster)), func(backups []backupObject) bool {
+		return backups[0].writtenAt < r.ancestry.AttachedAt
+	})
 }
 
 // restoreOwnBackup adds what a recovery has discarded. Without a readable backup, the objects still show the archived time.

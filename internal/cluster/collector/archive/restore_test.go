@@ -244,3 +244,74 @@ func TestArchiveContinuesAfterTheLossOfACentre(t *testing.T) {
 		startFixture(t, f.bucket, nil).checkComplete(imported, 0, 16)
 	})
 }
+
+// A mount hides what the new cluster has written to the mount point, and an unmount shows that again.
+func TestBackupsThatALateMountRevealsAreRestored(t *testing.T) {
+	runWithEvicted(t, func(first *fixture) {
+		first.Stop(0, 1, 2)
+		second := startFixture(first.t, newMemoryBucket(), nil)
+		time.Sleep(time.Second)
+		mountPoint := second.bucket.replaceObjects(first.bucket.objects)
+		time.Sleep(2 * time.Second)
+		second.checkComplete(imported, 0, 16)
+		second.bucket.replaceObjects(mountPoint)
+		second.uploadTiles(makeEpoch("other", 2, 0, 16), 0, 16)
+		time.Sleep(2 * retention)
+		if count := len(second.bucket.getObjects("segments/")); count > 0 {
+			first.t.Errorf("the mount point has %d objects of segments, expected none", count)
+		}
+	})
+}
+
+func TestHoldThatOnlyAPastTestClusterStillHasIsNotRestored(t *testing.T) {
+	runWithEvicted(t, func(production *fixture) {
+		t, hold := production.t, production.addHold("host", makeRange(2, 4))
+		time.Sleep(time.Second)
+		testCluster := startFixture(t, production.bucket, nil)
+		testCluster.addHold("host", makeRange(6, 8))
+		time.Sleep(2 * time.Second)
+		testCluster.Stop(0, 1, 2)
+		testutil.NoError(t, production.Client(0).ReleaseHold(t.Context(), hold.ID))
+		time.Sleep(2 * time.Second)
+		production.Stop(0, 1, 2)
+		startFixture(t, production.bucket, nil).checkHoldCount(1)
+	})
+}
+
+func TestChangeIsBackedUpSoonAfterAFailedBackup(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		first := startFixture(t, newMemoryBucket(), func(config *collector.Config) {
+			config.Retention, config.ArchiveRetention = 72*time.Hour, collector.DefaultArchiveRetention
+		})
+		first.uploadTiles(imported, 0, 4)
+		time.Sleep(time.Second)
+		first.bucket.setFaults(bucketFaults{isFull: true})
+		first.addHold("host", makeRange(0, 1))
+		time.Sleep(6 * time.Second)
+		first.bucket.setFaults(bucketFaults{})
+		first.addHold("host", makeRange(2, 3))
+		time.Sleep(6 * time.Second)
+		first.Stop(0, 1, 2)
+		startFixture(t, first.bucket, nil).checkHoldCount(2)
+	})
+}
+
+func TestImportFillsLostTimeOfAnAgentThatPrecededTheRestore(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		first, live := startFixture(t, newMemoryBucket(), nil), makeLiveEpoch("host", 1)
+		first.uploadTiles(live, 0, 8)
+		first.waitForEviction("host")
+		first.uploadTiles(live, 8, 16)
+		first.Stop(0, 1, 2)
+		first.bucket.failRequests(errOutage)
+		second := startFixture(t, first.bucket, func(config *collector.Config) { config.Retention = archiveRetention / 2 })
+		second.uploadTiles(live, 16, 20)
+		first.bucket.setFaults(bucketFaults{})
+		time.Sleep(3 * time.Second)
+		second.checkComplete(live, 0, 8)
+		filling := makeEpoch("host", 2, 8, 16)
+		second.checkAbsent("host", filling.Range(), timeline.Unavailable)
+		second.uploadTiles(filling, 8, 16)
+		second.checkWindow("host", makeRange(0, 20), slices.Concat(makePackets(live, 0, 8), makePackets(filling, 8, 16), makePackets(live, 16, 20)), "")
+	})
+}

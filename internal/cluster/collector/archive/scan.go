@@ -56,7 +56,7 @@ func (r *restoration) restoreUnlisted(ctx context.Context, clusterID string, per
 				if !isValid || source.host == store.HashHost(query.SiteName) || len(lacking) == 0 {
 					continue
 				}
-				found, err := r.readRanges(groupCtx, reader, source, lacking)
+				found, err := r.readRanges(groupCtx, reader, source, host, lacking)
 				if err != nil && !errors.Is(err, ErrDamaged) {
 					return err
 				}
@@ -107,7 +107,8 @@ func (r *restoration) scanObjects(ctx context.Context) error {
 }
 
 // readRanges returns, by epoch, the time in lacking of the readable segments of source, and the error of readOrClassify.
-func (r *restoration) readRanges(ctx context.Context, reader *objectReader, source object, lacking []timeline.Range) (found []catalog.EpochRanges, _ error) {
+func (r *restoration) readRanges(ctx context.Context, reader *objectReader, source object, host catalog.Host,
+	lacking []timeline.Range) (found []catalog.EpochRanges, _ error) {
 	addSegment := func(kind byte, data []byte) {
 		header, err := segment.ParseHeader(data)
 		if kind != segmentItem || err != nil || header.Uncovered || store.HashHost(header.Host) != source.host {
@@ -117,9 +118,7 @@ func (r *restoration) readRanges(ctx context.Context, reader *objectReader, sour
 		if index < 0 {
 			index, found = len(found), append(found, catalog.EpochRanges{Host: header.Host, Epoch: header.Epoch})
 		}
-		for _, part := range lacking {
-			found[index].Ranges = append(found[index].Ranges, part.Intersect(header.Range))
-		}
+		found[index].Ranges = append(found[index].Ranges, host.ListUnlisted(header.Epoch, header.Range, lacking)...)
 	}
 	err := r.readOrClassify(ctx, func() error {
 		return reader.visitObject(ctx, source, itemVisitor{

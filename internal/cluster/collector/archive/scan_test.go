@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/segment"
 )
 
 // A Preference under protocol 5 left the objects of the rejected capture, and a backup that does not list them.
@@ -56,4 +58,29 @@ func TestScanRecordsADisputeBetweenTheObjectsOfTwoForks(t *testing.T) {
 			second.checkComplete(preferred, 4, 16)
 		}
 	})
+}
+
+// The first segment of the second import is archived whole, although the first import owned half of it.
+func TestScanRevivesNoPartOfASegmentThatItsEpochNeverOwned(t *testing.T) {
+	for name, removedIDs := range map[string][]uint64{"first": {1}, "both": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				first, overlapping := startFixture(t, newMemoryBucket(), nil), makeEpoch("host", 2, 15, 17)
+				first.bucket.setFaults(bucketFaults{isFull: true}) // until one object can have both imports
+				first.uploadTiles(imported, 0, 16)
+				first.uploadSegment(overlapping, segment.Header{Range: overlapping.Range()}, makePackets(overlapping, 15, 17))
+				first.bucket.setFaults(bucketFaults{})
+				first.waitForEviction("host")
+				for _, id := range removedIDs {
+					_, err := first.Client(0).RemoveEpoch(first.t.Context(), "host", api.FormatEpoch(id))
+					testutil.NoError(first.t, err)
+				}
+				time.Sleep(time.Second)
+				first.Stop(0, 1, 2)
+				prefix, _, _ := strings.Cut(first.bucket.findLatestBackup(), ".")
+				first.bucket.objects[fmt.Sprintf("%s.%d-1-%016x.v1", prefix, time.Now().UnixNano(), 0)] = []byte{0} // a corrupt one causes the scan
+				startFixture(first.t, first.bucket, nil).checkAbsent("host", makeRange(15, 16), timeline.NotCaptured)
+			})
+		})
+	}
 }

@@ -56,6 +56,12 @@ var errNoBucket = errors.New("the cluster has an archive, but this collector was
 
 var errNotRestored = api.Errorf(http.StatusServiceUnavailable, "the backups in the archive are not restored yet; see the log of the leader")
 
+// isAwaitingOwnBackup reports whether the leader can take over a backup that may have what a recovery has discarded. Under an earlier
+// protocol it cannot, until an administrator has removed the lost members.
+func isAwaitingOwnBackup(state *catalog.State) bool {
+	return state.IsRecovering() && state.HasProtocol6()
+}
+
 // Source is read.Reader.
 type Source interface {
 	ReadEncodedWindow(ctx context.Context, host string, span timeline.Range) (api.EncodedWindow, error)
@@ -85,7 +91,11 @@ type Service struct {
 	// hasNoBackups says that the archive had no backup when this collector started without an attached catalog.
 	hasNoBackups atomic.Bool
 	// backedUpIndex is that of the state in the last backup that this leader has written or found intact.
-	backedUpIndex uint64
+	backedUpIndex atomic.Uint64
+	// backupMutex serializes updateBackup and restoreBackups, so that no backup has only a part of a restoration.
+	backupMutex wait.RWMutex
+	// auditRoundCount is the number of calls of archiveAuditLog.
+	auditRoundCount int
 	// verifyAfter keeps retention from waiting for an archive that is down once for each batch of partitions.
 	verifyAfter time.Time
 	// checkedDisputes is the disputed time of each epoch that a round of this process has found in the archive.
@@ -130,10 +140,15 @@ func (s *Service) IsRequired(state *catalog.State) bool {
 	return s.Bucket != nil || state.Archive != nil
 }
 
-// CheckAttachment fails while the catalog has only a part of the backups, and while a collector that has just started may lack them.
+// IsRestorationPending reports whether the leader is to add time of earlier clusters or of a discarded log to state.
+func (s *Service) IsRestorationPending(state *catalog.State) bool {
+	return s.Bucket != nil && state.HasProtocol6() && (!state.IsAttached() || state.IsRecovering())
+}
+
+// CheckAttachment fails while the catalog has only a part of the backups or awaits its own, and while a collector that has just started may lack them.
 func (s *Service) CheckAttachment() error {
 	state := s.cluster.GetState()
-	isPartial := state.Archive != nil && !state.IsAttached()
+	isPartial := state.Archive != nil && (!state.IsAttached() || isAwaitingOwnBackup(state))
 	if s.Bucket != nil && (isPartial || (!state.IsAttached() || state.IsRecovering()) && time.Since(s.startedAt) < attachTimeout) {
 		return errNotRestored
 	}
@@ -141,16 +156,25 @@ func (s *Service) CheckAttachment() error {
 }
 
 // CheckRestored fails while the archive may have revocations and epochs that the catalog lacks. An outage of the archive delays uploads,
-// and the clients of a catalog that is recovered or that a client has changed before, only as it does queries.
+// and the clients of a catalog that a client has changed before its attachment, only for attachTimeout.
 func (s *Service) CheckRestored(isUpload bool) error {
 	state := s.cluster.GetState()
 	switch {
-	case s.Bucket == nil || s.hasNoBackups.Load() || state.IsAttached() && !state.IsRecovering():
+	case s.Bucket == nil || s.hasNoBackups.Load() && !state.IsRecovering() || state.IsAttached() && !state.IsRecovering():
 		return nil
+	case !isUpload && state.Archive != nil && isAwaitingOwnBackup(state):
+		return errNotRestored
 	case (isUpload || state.IsAttached() || len(state.Changes) > 0) && time.Since(s.startedAt) >= attachTimeout:
 		return nil
 	}
 	return errNotRestored
+}
+
+// CheckRevocations is CheckRestored for a client with a certificate. A cluster that has never served an agent has no ingest to
+// interrupt, so it admits agents no sooner than users.
+func (s *Service) CheckRevocations(isUpload bool) error {
+	state := s.cluster.GetState()
+	return s.CheckRestored(isUpload && (state.IsAttached() || len(state.Hosts) > 0))
 }
 
 // Run archives segments, and on the leader also writes backups and expires objects, until ctx ends.
@@ -167,6 +191,7 @@ func (s *Service) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.runLeaderTasks(ctx) })
+	tasks.Go(func() { s.backUpChanges(ctx) })
 	for !s.cluster.GetState().IsAttached() {
 		if !wait.Sleep(ctx, attachPollInterval) {
 			return
@@ -185,7 +210,7 @@ func (s *Service) Run(ctx context.Context) {
 // runLeaderTasks restores backups, and only then writes them and expires objects, whenever this collector is the leader.
 func (s *Service) runLeaderTasks(ctx context.Context) {
 	step, isListed := s.Interval/stepsPerInterval, false
-	for delay := time.Duration(0); s.backUpChanges(ctx, delay); {
+	for delay := time.Duration(0); s.waitForTasks(ctx, delay); {
 		state := s.cluster.GetState()
 		if delay = step; state.NeedsRestoration() {
 			delay = min(step, attachPollInterval)
@@ -215,17 +240,24 @@ func (s *Service) runLeaderTasks(ctx context.Context) {
 	}
 }
 
-// backUpChanges returns after duration, or false once ctx ends. Meanwhile the leader writes a backup soon after each change of the catalog.
-func (s *Service) backUpChanges(ctx context.Context, duration time.Duration) bool {
-	deadline := time.Now().Add(duration)
+// waitForTasks returns after duration, or soon after a restoration has become necessary. It returns false once ctx ends.
+func (s *Service) waitForTasks(ctx context.Context, duration time.Duration) bool {
+	deadline, wasNeeded := time.Now().Add(duration), s.cluster.GetState().NeedsRestoration()
 	for time.Until(deadline) > changePollInterval && wait.Sleep(ctx, changePollInterval) {
-		state := s.cluster.GetState()
-		if state.Index != s.backedUpIndex && s.cluster.IsLeader() && !state.NeedsRestoration() &&
-			s.recordError(ctx, backupOperation, s.updateBackup(ctx)) {
-			break
+		if !wasNeeded && s.cluster.GetState().NeedsRestoration() {
+			return true
 		}
 	}
 	return wait.Sleep(ctx, time.Until(deadline))
+}
+
+// backUpChanges, on the leader, writes a backup soon after each change of the catalog, until ctx ends.
+func (s *Service) backUpChanges(ctx context.Context) {
+	for wait.Sleep(ctx, changePollInterval) {
+		if state := s.cluster.GetState(); state.Index != s.backedUpIndex.Load() && s.cluster.IsLeader() && !state.NeedsRestoration() {
+			s.recordError(ctx, backupOperation, s.updateBackup(ctx))
+		}
+	}
 }
 
 // recordError counts and logs err, and reports whether it is not nil.

@@ -59,6 +59,7 @@ func (l *Log) ServeRecords(w http.ResponseWriter, r *http.Request) error {
 	if err := l.cluster.SyncShared(r.Context()); err != nil { // for the roster
 		return err
 	}
+	lacksArchived := l.cluster.GetState().GetArchive().LacksAuditLog // before the copy, which then has what was restored
 	unreachable := l.replicateFiles(r.Context())
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	encoder := json.NewEncoder(w)
@@ -66,7 +67,7 @@ func (l *Log) ServeRecords(w http.ResponseWriter, r *http.Request) error {
 		return errors.Join(r.Context().Err(), encoder.Encode(api.AuditLine{Record: &record}))
 	})
 	if err == nil { // otherwise the client has disconnected
-		summary.Unreachable = unreachable
+		summary.Unreachable, summary.LacksArchived = unreachable, lacksArchived
 		_ = encoder.Encode(api.AuditLine{Summary: &summary})
 	}
 	return nil

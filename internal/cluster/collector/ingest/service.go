@@ -36,6 +36,8 @@ type Service struct {
 	Budget replica.Budget
 	// CheckRestored is archive.Service.CheckRestored. Set it before the first upload.
 	CheckRestored func(isUpload bool) error
+	// IsRestorationPending is archive.Service.IsRestorationPending. Set it before the first upload.
+	IsRestorationPending func(*catalog.State) bool
 	// FindDowntime is read.Reader.FindDowntime. Set it before the first upload.
 	FindDowntime func(ctx context.Context, name string, host catalog.Host, spans []catalog.Span) ([]timeline.Range, error)
 	// ReadWindow is read.Reader.ReadWindow. Set it before the first upload.

@@ -143,10 +143,14 @@ func (s *Service) planClaim(state *catalog.State, upload api.Upload, segments []
 	if startIndex > state.Index {
 		startIndex = 0
 	}
-	for _, claimable := range listClaimable(host, upload, segments) {
+	var skipped []timeline.Range
+	if epoch.End == api.OpenEnd && s.IsRestorationPending(state) { // no backup has named the time that is lost yet
+		skipped = host.ListUnowned(timeline.Range{Start: epoch.Start, End: getPendingStart(upload, segments)})
+	}
+	for _, claimable := range timeline.SubtractRanges(listClaimable(host, upload, segments), skipped) {
 		epoch.Start, epoch.End = claimable.Start, claimable.End
 		claim := &catalog.Claim{
-			Epoch: epoch, StartIndex: startIndex, Renewal: s.planRenewal(state, upload.Epoch, segments, claimable),
+			Epoch: epoch, StartIndex: startIndex, Skipped: skipped, Renewal: s.planRenewal(state, upload.Epoch, segments, claimable),
 		}
 		if claim.Renewal != nil {
 			claim.Renewal.Range = claim.Renewal.Intersect(claimable)
@@ -199,13 +203,19 @@ func listClaimable(host catalog.Host, upload api.Upload, segments []replica.Segm
 	return timeline.SubtractRanges(claimable, host.FindRemoved(upload.Epoch.ID).Ranges)
 }
 
-// listUndeliverable returns the time of bounded, contested spans, and of catalog.Host.Unarchived, that precedes every unacknowledged
-// segment of a live agent. The agent cannot fill it, whereas an import may.
-func listUndeliverable(host catalog.Host, upload api.Upload, segments []replica.Segment) (ranges []timeline.Range) {
+// getPendingStart returns the start of the earliest unacknowledged segment of a live agent.
+func getPendingStart(upload api.Upload, segments []replica.Segment) int64 {
 	pendingStart := cmp.Or(upload.Report.PendingStart, api.OpenEnd)
 	for i := range segments {
 		pendingStart = min(pendingStart, segments[i].Start)
 	}
+	return pendingStart
+}
+
+// listUndeliverable returns the time of bounded, contested spans, and of catalog.Host.Unarchived, that precedes every unacknowledged
+// segment of a live agent. The agent cannot fill it, whereas an import may.
+func listUndeliverable(host catalog.Host, upload api.Upload, segments []replica.Segment) (ranges []timeline.Range) {
+	pendingStart := getPendingStart(upload, segments)
 	ranges = timeline.SubtractRanges(host.Unarchived, []timeline.Range{{Start: pendingStart, End: api.OpenEnd}})
 	for _, span := range host.ListContested(upload.Epoch) {
 		if span.End != api.OpenEnd && span.Start < pendingStart {
@@ -263,7 +273,7 @@ func (s *Service) claimRange(ctx context.Context, state *catalog.State, planned 
 	if err != nil {
 		return err
 	}
-	claim.Renewal, claim.StartIndex = planned.Renewal, planned.StartIndex
+	claim.Renewal, claim.StartIndex, claim.Skipped = planned.Renewal, planned.StartIndex, planned.Skipped
 	if _, err = s.cluster.ProposeCommand(ctx, catalog.Command{Claim: &claim}); err == nil {
 		s.cluster.Logger.Info("registered epoch", "host", epoch.Host, "epoch", fmt.Sprintf("%016x", epoch.ID),
 			"start", time.Unix(0, epoch.Start).UTC(), "takeover", isTakeover)

@@ -163,6 +163,7 @@ func (r *Registry) DescribeHost(request *http.Request) (description api.HostDesc
 		return description, err
 	}
 	description.ClusterID, description.CatalogIndex, description.Epochs = state.ClusterID, state.Index, []string{}
+	description.RecoveredAt = state.GetRecoveryTime()
 	for _, span := range state.Hosts[name].Spans {
 		description.Epochs = append(description.Epochs, api.FormatEpoch(span.Epoch))
 	}

@@ -54,6 +54,9 @@ func DescribeAuditGaps(summary api.AuditSummary, location *time.Location) (reaso
 		reasons = append(reasons, "the latest records of collector "+render.Escape(address)+
 			" could not be copied; it is down, or of a release without an audit log")
 	}
+	if summary.LacksArchived {
+		reasons = append(reasons, "the records in the archive could not be restored yet; see the log of the leader")
+	}
 	if summary.DamagedCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d lines or files of this collector's copy cannot be read; ask another collector", summary.DamagedCount))
 	}
