@@ -110,8 +110,10 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 			latest = e.runAttempt(ctx, e.replaceSession(ctx))
 			continue
 		}
-		isDefect := classifyDefect(latest.err) != ""
-		mayRestart := isDefect || e.canRestart(ctx, restartCount)
+		// Tiles from before and after a change of the coverage can disagree in any way, so every other error may be its effect.
+		_, isRefusal := errors.AsType[*query.Refusal](latest.err)
+		isFinal := isRefusal || errors.Is(latest.err, errNotSmall) || ctx.Err() != nil
+		mayRestart := latest.err != nil || e.canRestart(ctx, restartCount)
 		switch {
 		case isPending:
 			next, err := e.waitForArrival(ctx, session, needed)
@@ -120,7 +122,7 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 			}
 			latest = e.runAttempt(ctx, next)
 			continue
-		case latest.err != nil && !isDefect:
+		case latest.err != nil && isFinal:
 			return nil, latest.err
 		case e.getCoverageVersion() != latest.version,
 			mayRestart && e.hasClosedHole(ctx, session):
