@@ -55,6 +55,8 @@ type Lookup struct {
 	Ending
 	// Reply is nil if Status is Absent or Uncovered. A Lost one may be in no wire.Observation.
 	Reply *wire.Event
+	// AbandonTime is that of the caller's FIN or RST, or of the cancellation of the call. It is 0 without one, and if the caller took Reply.
+	AbandonTime int64
 	// Missing lists the absent coverage that may hold the reply or explain its lack. It is empty if Status is Found or Absent.
 	Missing []timeline.Missing
 }

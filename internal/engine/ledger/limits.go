@@ -25,12 +25,7 @@ type Limits struct {
 
 // NewLimits derives the limits of m.
 func NewLimits(m *model.Model) *Limits {
-	meter := durationMeter{m.Parameters.MaxActivation, map[string][]*model.Rule{}, map[*model.Rule]int64{}}
-	for index := range m.Rules {
-		rule := &m.Rules[index]
-		meter.handlers[rule.Trigger] = append(meter.handlers[rule.Trigger], rule)
-	}
-	limits := &Limits{model: m, timeouts: make([]int64, len(m.Types))}
+	limits := &Limits{model: m, durations: MeasureDurations(m, 100), timeouts: make([]int64, len(m.Types))}
 	for index := range m.Rules {
 		for step := range model.WalkSteps(m.Rules[index].Steps) {
 			if typeIndex, found := m.FindType(step.Message); found && step.Operation == model.Call {
@@ -38,10 +33,21 @@ func NewLimits(m *model.Model) *Limits {
 			}
 		}
 	}
-	for index := range m.Types {
-		limits.durations = append(limits.durations, meter.measureCall(m.Types[index].Name, ""))
-	}
 	return limits
+}
+
+// MeasureDurations returns, by type, how long a call takes if each delay of its handlers is at the given percentile of the profile. It is 0
+// for a type without a handler.
+func MeasureDurations(m *model.Model, percentile int) (durations []int64) {
+	meter := durationMeter{m.Parameters.MaxActivation, percentile, map[string][]*model.Rule{}, map[*model.Rule]int64{}}
+	for index := range m.Rules {
+		rule := &m.Rules[index]
+		meter.handlers[rule.Trigger] = append(meter.handlers[rule.Trigger], rule)
+	}
+	for index := range m.Types {
+		durations = append(durations, meter.measureCall(m.Types[index].Name, ""))
+	}
+	return durations
 }
 
 // getDuration returns the longest time that the profile gives a call of its type, or 0 if it has no handler for that.
@@ -71,9 +77,10 @@ func (l *Limits) getDeadline(call *wire.Event) int64 {
 	return call.GetLatestReadTime() + max(l.getDuration(call), PromptDelay)
 }
 
-// durationMeter adds up the longest profiled delays on the longest path through each rule.
+// durationMeter adds up a percentile of the profiled delays on the longest path through each rule.
 type durationMeter struct {
 	maxDuration int64
+	percentile  int
 	handlers    map[string][]*model.Rule // by trigger
 	durations   map[*model.Rule]int64
 }
@@ -96,7 +103,7 @@ func (m *durationMeter) measureCall(message, class string) (longest int64) {
 func (m *durationMeter) measureSteps(steps []model.Step) (total int64) {
 	for index := range steps {
 		step := &steps[index]
-		total += step.Delay.Percentile(100) + step.Spread.Percentile(100)
+		total += step.Delay.Percentile(m.percentile) + step.Spread.Percentile(m.percentile)
 		if step.Operation == model.Call {
 			total += min(m.measureCall(step.Message, step.To), cmp.Or(max(step.Timeout, step.LongestWait), m.maxDuration))
 		}

@@ -39,6 +39,7 @@ type replySearch struct {
 	// closeTime is 0, or the time of a signal after which a reply is improbable but possible. See readSignals.
 	closeTime         int64
 	callerCloseTime   int64 // of the caller's FIN, or 0
+	abandonTime       int64 // see Lookup.AbandonTime
 	calleeCloseTime   int64 // of the callee's FIN or RST, or 0
 	hasUnfinishedBody bool  // see dissect.UnfinishedBody
 	mayStayOpen       bool  // see dissect.OpenStream
@@ -62,6 +63,9 @@ func (s *replySearch) findReply() Lookup {
 	s.callerFlow, s.calleeFlow = HashFlow(call.ID.Flow), HashFlow(call.ID.Flow.Reverse())
 	s.searched = timeline.Range{Start: call.Time, End: call.Time + s.model.Parameters.MaxActivation}
 	lookup := s.readTiles()
+	if lookup.Reply == nil || lookup.Reply.EndsCallInFailure() {
+		lookup.AbandonTime = s.abandonTime
+	}
 	if lookup.Status == Found {
 		lookup.MayBeHalfClosed = lookup.Reply.IsDiscarded && s.callerCloseTime != 0 && s.callerCloseTime <= min(s.getDueTime(), s.getDeadline(call))
 		return lookup
@@ -213,6 +217,9 @@ func (s *replySearch) readSignals(signals []Signal) {
 		if isFromCallee && (signal.Kind == dissect.Close || signal.Kind == dissect.Reset) {
 			s.calleeCloseTime = cmp.Or(s.calleeCloseTime, signal.Time)
 		}
+		if isFromCaller && signal.Time >= call.Time && (signal.Kind == dissect.Close || signal.Kind == dissect.Reset) {
+			s.abandonTime = cmp.Or(s.abandonTime, signal.Time)
+		}
 		isRejected := signal.Kind == dissect.Unreachable && isFromCaller && call.ID.Flow.Transport != wire.TCP
 		switch {
 		case signal.Kind == UndescribedMessage:
@@ -226,7 +233,9 @@ func (s *replySearch) readSignals(signals []Signal) {
 			if signal.Kind == dissect.OpenStream {
 				s.mayStayOpen = true
 			} else {
-				s.isClosed, s.isOneWay = true, signal.Kind == dissect.OneWayCall
+				if s.isClosed, s.isOneWay = true, signal.Kind == dissect.OneWayCall; !s.isOneWay {
+					s.abandonTime = cmp.Or(s.abandonTime, signal.Time)
+				}
 				s.endSearchBy(signal.Time + MaxClockStep)
 			}
 		case signal.Time < call.Time-maxSignalLead || !isFromCaller && !isFromCallee:

@@ -3,6 +3,7 @@ package incident
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/search/index"
@@ -32,6 +33,13 @@ func (f *fault) listEvidence() (evidence []string) {
 		} else if len(shown) > 0 {
 			evidence = append(evidence, evidenceTexts[sign][0])
 		}
+	}
+	if slices.ContainsFunc(f.symptoms, func(symptom *Symptom) bool { return symptom.listenerName != "" }) {
+		evidence = append(evidence, "SYNs reach the host and get no answer, as with a full accept queue or a rule of its firewall")
+	}
+	if f.suspendedCallers != nil {
+		evidence = append(evidence, "failures without a call followed at "+strings.Join(slices.Compact(slices.Sorted(slices.Values(f.suspendedCallers))), ", ")+
+			", as with an exhausted connection pool or an open circuit breaker")
 	}
 	if f.category == silenceCategory && slices.Equal(listNames(f.symptoms, getWitness), hosts) {
 		evidence = append(evidence, "these calls are inferred, so another component of the host can be the faulty one")

@@ -53,6 +53,7 @@ type fault struct {
 	consequences, explained []*Symptom
 	// waitingComponents are those whose silence it explains by their calls.
 	waitingComponents []string
+	suspendedCallers  []string       // see absorbSuspendedCallers
 	onsets            []int64        // see listOnsets
 	reach             timeline.Range // see findReach
 	isOpen            bool

@@ -97,6 +97,8 @@ type Symptom struct {
 	CallerNames, CallerClasses                      [2]string
 
 	isExchanged bool // see attributeToSenders
+	// listenerName is the ComponentName that it had with index.IgnoredHandshake; see attributeIgnoredHandshakes.
+	listenerName string
 }
 
 // Site is what Group needs besides the symptoms.
@@ -124,6 +126,7 @@ type Site struct {
 // if ctx ends.
 func Group(ctx context.Context, symptoms []*Symptom, site *Site) ([]Incident, error) {
 	slices.SortFunc(symptoms, compareSymptoms)
+	attributeIgnoredHandshakes(symptoms, site)
 	suspects := listSuspects(symptoms, site)
 	if attributeToSenders(suspects, site) {
 		suspects = listSuspects(symptoms, site)
@@ -193,7 +196,7 @@ func (f *fault) computeID() string {
 func listDistinctSymptoms(symptoms []*Symptom) []*Symptom {
 	isSuspect := map[[2]string]bool{}
 	for _, symptom := range symptoms {
-		isSuspect[[2]string{symptom.HostName, symptom.ComponentName}] = true
+		isSuspect[[2]string{symptom.HostName, cmp.Or(symptom.listenerName, symptom.ComponentName)}] = true
 		if symptom.isExchanged {
 			isSuspect[[2]string{symptom.WitnessName}] = true
 		}

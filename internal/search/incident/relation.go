@@ -103,7 +103,7 @@ func findFaults(ctx context.Context, suspects []*suspect) (accepted []*fault, er
 			}
 		}
 	}
-	return mergeSimultaneous(absorbWaitingCallers(accepted)), ctx.Err()
+	return mergeSimultaneous(absorbWaitingCallers(absorbSuspendedCallers(accepted, suspects))), ctx.Err()
 }
 
 // findReach returns the time in which a symptom that f explains can start. One that starts before f has another cause.
@@ -232,6 +232,7 @@ func mergeSimultaneous(faults []*fault) (merged []*fault) {
 			joined.addConsequences(next.consequences...)
 			joined.explained, joined.isOpen = append(joined.explained, next.explained...), joined.isOpen || next.isOpen
 			joined.waitingComponents = append(joined.waitingComponents, next.waitingComponents...)
+			joined.suspendedCallers = append(joined.suspendedCallers, next.suspendedCallers...)
 		}
 		earlier.addFault(joined, next.span)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 
 	"kilntrace/internal/search/index"
 )
@@ -69,9 +68,6 @@ func (f *fault) listSenderSymptoms(receivers map[string]*suspect) []*Symptom {
 // hasOtherWitnesses reports whether the suspect of f has more than stray symptoms besides those of f, within its span.
 func (f *fault) hasOtherWitnesses() bool {
 	all := f.suspect.symptoms
-	countEarlier := func(instant int64) int {
-		return sort.Search(len(all), func(position int) bool { return all[position].FirstTime >= instant })
-	}
-	first, end := countEarlier(f.span.Start-bucketMargin), countEarlier(f.span.End+bucketMargin)
+	first, end := searchFinding(all, f.span.Start-bucketMargin), searchFinding(all, f.span.End+bucketMargin)
 	return unusualFactor*(countRequests(all[first:end])-f.requestCount) > f.requestCount
 }

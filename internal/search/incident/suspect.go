@@ -209,7 +209,9 @@ func (s *suspect) findFaults(symptoms []*Symptom) (faults []*fault) {
 		if s.category == refusalCategory && !episode.hasUnusualRefusals() {
 			continue
 		}
-		episode = s.trimEpisode(episode)
+		if episode = s.trimEpisode(episode); s.category == refusalCategory {
+			episode = s.extendEpisode(episode, symptoms)
+		}
 		if last := len(faults) - 1; last >= 0 && !s.hasRecovered(faults[last], episode.span.Start) {
 			faults[last].addSymptoms(episode.symptoms...)
 		} else {
@@ -242,6 +244,27 @@ func (s *suspect) trimEpisode(episode *fault) *fault {
 	trimmed := newFault(s)
 	trimmed.addSymptoms(symptoms[first:end]...)
 	return trimmed
+}
+
+// extendEpisode returns episode with those of symptoms in the two adjacent intervals that continue it at about its rate. A fault that
+// covers a part of an interval can leave that ordinary as a whole.
+func (s *suspect) extendEpisode(episode *fault, symptoms []*Symptom) *fault {
+	const rateFactor = 2
+	span, extended := episode.span, newFault(s)
+	listAdjacent := func(interval int64) []*Symptom {
+		adjacent := symptoms[searchFinding(symptoms, interval*index.SymptomLength):searchFinding(symptoms, (interval+1)*index.SymptomLength)]
+		hull := span
+		for _, symptom := range adjacent {
+			hull = hull.Hull(getExtent(symptom))
+		}
+		if length := span.End - span.Start; (hull.End-hull.Start-length)/rateFactor > length/episode.requestCount*countRequests(adjacent) {
+			return nil
+		}
+		return adjacent
+	}
+	first, last := episode.symptoms[0], episode.symptoms[len(episode.symptoms)-1]
+	extended.addSymptoms(slices.Concat(listAdjacent(getInterval(first.FirstTime)-1), episode.symptoms, listAdjacent(getInterval(last.FirstTime)+1))...)
+	return extended
 }
 
 // isSilent reports whether most of the whole intervals of f have no work for which count is positive. It omits the last one, which can

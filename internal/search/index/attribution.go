@@ -1,11 +1,13 @@
 package index
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -29,6 +31,8 @@ const (
 	Unacknowledged
 	// PendingHandshake: no packet of the host answered the witness's SYN.
 	PendingHandshake
+	// IgnoredHandshake: the host's own tap has that SYN, and no answer. Its firewall has dropped it, or the accept queue of the component was full.
+	IgnoredHandshake
 	// Disconnected: the host's own flows were blocked, to most of its peers.
 	Disconnected
 	signCount
@@ -47,7 +51,7 @@ var blockSigns = [wire.BlockReasonCount]Sign{
 // Suspect is the place of a fault, as one request shows it.
 type Suspect struct {
 	Sign      Sign
-	Component deployment.ComponentIndex // in a Symptom, unknown if Sign.IsOfPath
+	Component deployment.ComponentIndex // in a Symptom, unknown if Sign.IsOfPath, except for IgnoredHandshake
 	// Host is the faulty host. Witness is the host at the other end of the call; it is unknown for a Refusal.
 	Host, Witness deployment.HostIndex
 	// Callers are the components that waited: the sender of the call, and the one that received the trigger of its run.
@@ -62,6 +66,9 @@ type Wait struct {
 	Time int64
 	Attribution
 	Run RunLinks
+	// IsAbandoned marks a sent call instead, which its caller gave up before the callee was late. Attribution is then what had used up the
+	// time of that caller, and has NoSign if nothing had.
+	IsAbandoned bool
 }
 
 // Attribution is the fault that a failed request met. A call that timed out is the Cause of a failure even if its callee was
@@ -70,7 +77,7 @@ type Attribution struct {
 	Suspect
 	// Start and End are those of the blocked interval, or else of the wait for the reply. End can be wire.OpenEnd.
 	Start, End int64
-	// CallKey is the Record.Key of the call, if a tap captured it.
+	// CallKey is the Record.Key of the call, if a tap captured it. For a Refusal it is that of a call whose reply its sender did not await.
 	CallKey uint64
 }
 
@@ -86,6 +93,8 @@ func (b *entryBuilder) attributeStep(run *infer.Run, index int) (Attribution, er
 		attribution.Suspect = Suspect{Refusal, step.From, host, deployment.UnknownHost, noCallers}
 		if step.Event != nil && !step.Event.Outbound {
 			attribution.Host = step.Event.Peer
+		} else if open := findOpenCall(run, index); open != nil {
+			attribution.CallKey = computeKey(open)
 		}
 		return attribution, nil
 	}
@@ -204,7 +213,7 @@ func (b *entryBuilder) findAwaitedCall(run *infer.Run, index int) int {
 
 // attributeCall sets the attribution of the finding of a failed call. For a received one, which its caller may have found
 // late whatever the verdict here, it also records a wait for another component.
-func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, isFinding bool) error {
+func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, lookup ledger.Lookup, isFinding bool) error {
 	if !isFinding && call.Outbound {
 		return nil
 	}
@@ -217,6 +226,9 @@ func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, isFindi
 			return nil
 		}
 	}
+	if hasFallback, err := b.hasAddressFallback(call); hasFallback || err != nil {
+		return err
+	}
 	run, index, err := b.findRun(call)
 	if run == nil || err != nil {
 		return err
@@ -226,13 +238,18 @@ func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, isFindi
 		return err
 	}
 	links := describeRun(run)
+	if !call.Outbound && attribution.Callers != noCallers {
+		b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Attribution: attribution, Run: links})
+	}
+	if attribution.Sign == NoReply && b.rules.isAbandonedEarly(&run.Steps[index], lookup) {
+		if attribution, err = b.attributeSpentTime(run, index, lookup.AbandonTime); call.Outbound {
+			b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Attribution: attribution, IsAbandoned: true})
+		}
+	}
 	if isFinding {
 		finding.Origin.Attribution, finding.Origin.Run = attribution, links
 	}
-	if !call.Outbound && attribution.Callers != noCallers {
-		b.entry.Waits = append(b.entry.Waits, Wait{finding.Key, call.Time, attribution, links})
-	}
-	return nil
+	return err
 }
 
 // addBlocks adds the blocks of observation that can hold a reply to b.blocks, in place of their earlier versions.
@@ -285,21 +302,34 @@ func (r *rollup) indexWaits() waitIndex {
 // resolveAttribution follows a call without a timely reply to what its callee was waiting for, across hosts.
 func (x waitIndex) resolveAttribution(attribution Attribution) Attribution {
 	for range maxChainLength {
-		candidates := x[attribution.CallKey]
-		position := slices.IndexFunc(candidates, func(wait *Wait) bool { return isNear(wait.Time, attribution.Start) })
-		if attribution.Sign != NoReply || position < 0 {
+		wait := x.findWait(attribution)
+		if wait == nil {
 			break
 		}
 		callers := attribution.Callers
-		if attribution = candidates[position].Attribution; attribution.Callers == noCallers {
+		if attribution = wait.Attribution; attribution.Callers == noCallers {
 			attribution.Callers = callers
 		}
 	}
 	return attribution
 }
 
-// locateHandshakeFault returns attribution, with the listening component as its suspect if a host that answers others has dropped the SYN.
-// Its accept queue is then full, or a firewall drops the packets to its port. A mirror port also shows the packets to a dead host.
+// findWait returns the wait that explains attribution, or nil. An abandoned call is no evidence of what its callee was waiting for.
+func (x waitIndex) findWait(attribution Attribution) (found *Wait) {
+	for _, wait := range x[attribution.CallKey] {
+		switch {
+		case !isNear(wait.Time, attribution.Start):
+		case wait.IsAbandoned && (attribution.Sign == NoReply || attribution.Sign == Refusal && wait.Sign != NoSign):
+			return wait
+		case attribution.Sign == NoReply:
+			found = cmp.Or(found, wait)
+		}
+	}
+	return found
+}
+
+// locateHandshakeFault returns attribution, with IgnoredHandshake if its host has dropped the SYN, or with NoReply if that answers others.
+// The accept queue of the component is then full, or a firewall drops the packets to its port. A mirror port also shows the packets to a dead host.
 func (r *rollup) locateHandshakeFault(attribution Attribution, known tapFindingIndex) Attribution {
 	history := r.getHistory(attribution.Host)
 	if attribution.Sign != PendingHandshake || attribution.Component == deployment.UnknownComponent || history == nil ||
@@ -310,6 +340,7 @@ func (r *rollup) locateHandshakeFault(attribution Attribution, known tapFindingI
 	if received == nil || received.isRecovered || received.Origin.Attribution.Sign == Disconnected {
 		return attribution
 	}
+	attribution.Sign = IgnoredHandshake
 	// A host whose own packets are lost completes no further handshake, and so gets no call that it could answer.
 	next := received.Time + SymptomLength
 	for _, entry := range history.listEntries(next, next+1) {
@@ -318,6 +349,15 @@ func (r *rollup) locateHandshakeFault(attribution Attribution, known tapFindingI
 		}
 	}
 	return attribution
+}
+
+func appendWait(buffer []byte, wait *Wait, start int64) []byte {
+	buffer = appendAttribution(appendIntegers(buffer, int64(wait.Key), wait.Time-start), &wait.Attribution, start)
+	return appendIntegers(appendRunLinks(buffer, &wait.Run, start), convertFlag(wait.IsAbandoned))
+}
+
+func (d *decoder) readWait(start int64, limits *dimensions) Wait {
+	return Wait{uint64(d.ReadSigned()), start + d.ReadSigned(), d.readAttribution(start, limits), d.readRunLinks(start), d.ReadSigned() == 1}
 }
 
 func appendAttribution(buffer []byte, attribution *Attribution, start int64) []byte {

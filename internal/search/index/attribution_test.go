@@ -79,7 +79,11 @@ func TestSuspectAgreesWithBothTaps(t *testing.T) {
 		record   func(s *faultyTaps)
 		expected Suspect
 	}{
-		"a SYN to a silent host": {func(s *faultyTaps) { s.attemptConnection(100) }, Suspect{PendingHandshake, unknown, 1, 0, noCallers}},
+		"a SYN to a silent host": {func(s *faultyTaps) { s.attemptConnection(100) }, Suspect{IgnoredHandshake, 1, 1, 0, noCallers}},
+		"a SYN that does not arrive": {func(s *faultyTaps) {
+			s.attemptConnection(100)
+			s.events[1] = nil
+		}, Suspect{PendingHandshake, unknown, 1, 0, noCallers}},
 		"a SYN to a host that answers other calls": {func(s *faultyTaps) {
 			s.attemptConnection(100)
 			s.recordMessage(moveType, 1200, 0, 1)

@@ -39,7 +39,7 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 		}
 	}
 	finding.Origin = finding.getOwnOrigin()
-	if err := b.attributeCall(&finding, call, isFinding); err != nil {
+	if err := b.attributeCall(&finding, call, lookup, isFinding); err != nil {
 		return err
 	}
 	if finding.IsPossible && !decided.IsConfidentFailure() {

@@ -11,7 +11,7 @@ import (
 //	provenance, update provenance, missing ranges, reach, traffic, traffic of each interval,
 //	reply flow count, {peer, component, outbound, counts}..., busy tiles, open call count, {time, key}..., base missing ranges,
 //	coverage dependencies, open coverage dependencies, tap finding count, {group, row}..., recovered count, {group, row}...,
-//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution, run}..., stay count, {component, range}...,
+//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution, run, flag}..., stay count, {component, range}...,
 //	{start, previous time, evidence, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
@@ -39,7 +39,7 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	}
 	data = appendIntegers(data, int64(len(entry.Waits)))
 	for _, wait := range entry.Waits {
-		data = appendRunLinks(appendAttribution(appendIntegers(data, int64(wait.Key), wait.Time-start), &wait.Attribution, start), &wait.Run, start)
+		data = appendWait(data, &wait, start)
 	}
 	data = appendIntegers(data, int64(len(entry.Stays)))
 	for _, stay := range entry.Stays {
@@ -95,7 +95,7 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.RecoveredCalls = append(entry.RecoveredCalls, call)
 	}
 	for range d.readLength() {
-		entry.Waits = append(entry.Waits, Wait{uint64(d.ReadSigned()), start + d.ReadSigned(), d.readAttribution(start, &limits), d.readRunLinks(start)})
+		entry.Waits = append(entry.Waits, d.readWait(start, &limits))
 	}
 	for range d.readLength() {
 		entry.Stays = append(entry.Stays, Stay{deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.readRange(start)})

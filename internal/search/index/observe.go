@@ -44,19 +44,20 @@ type capturedCall struct {
 
 // entryBuilder accumulates the events of one host and slot, in time order.
 type entryBuilder struct {
-	ctx         context.Context
-	rules       *Rules
-	observer    Observer
-	host        deployment.HostIndex
-	entry       Entry
-	calls       []capturedCall             // in time order
-	activities  map[streamKey]int          // index of the stream's latest element of entry.Activities
-	replyFlows  map[replyFlow]int          // index into entry.Replies
-	blocks      map[wire.Flow][]wire.Block // the unacknowledged ones of the slot
-	isIrregular map[wire.Ref]bool          // see infer.Solution.ListIrregularCalls
-	members     map[wire.Ref]runMember     // the events of the runs that were found
-	openMissing []timeline.Missing         // of entry.OpenCalls
-	runMissing  []timeline.Missing         // of the runs that were found for the current finding
+	ctx          context.Context
+	rules        *Rules
+	observer     Observer
+	host         deployment.HostIndex
+	entry        Entry
+	calls        []capturedCall                // in time order
+	activities   map[streamKey]int             // index of the stream's latest element of entry.Activities
+	replyFlows   map[replyFlow]int             // index into entry.Replies
+	blocks       map[wire.Flow][]wire.Block    // the unacknowledged ones of the slot
+	isIrregular  map[wire.Ref]bool             // see infer.Solution.ListIrregularCalls
+	members      map[wire.Ref]runMember        // the events of the runs that were found
+	serviceCalls map[serviceTile][]*wire.Event // see listServiceCalls
+	openMissing  []timeline.Missing            // of entry.OpenCalls
+	runMissing   []timeline.Missing            // of the runs that were found for the current finding
 }
 
 // BuildEntry returns the findings that the tap of host captured in span, which is whole tiles of one slot. The caller

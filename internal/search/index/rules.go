@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -16,28 +17,30 @@ const maxPeriod = int64(5 * time.Second)
 
 // expectation is what the model expects of one message type from one class.
 type expectation struct {
-	period        int64 // of a regular timer that always sends the message; else 0
-	isSent        bool
-	timeout       int64  // the longest wait of a call; 0 if it is never called
-	receiverClass string // of a periodic message that goes to one instance at a time
+	period          int64 // of a regular timer that always sends the message; else 0
+	isSent          bool
+	timeout         int64  // the longest wait of a call; 0 if it is never called
+	shortestTimeout int64  // of a call; 0 if it has none
+	receiverClass   string // of a periodic message that goes to one instance at a time
 }
 
 // Rules holds the timeouts and periods of a model. It is immutable.
 type Rules struct {
 	Model *model.Model
 	// LongestPeriod is that of the periodic messages, or 0.
-	LongestPeriod int64
-	expectations  [][]expectation // by sending component, then by type
-	timeouts      *verdict.Timeouts
-	programs      map[string]*program
-	classCalls    map[string]profiledCalls
+	LongestPeriod  int64
+	expectations   [][]expectation // by sending component, then by type
+	timeouts       *verdict.Timeouts
+	usualDurations []int64 // by type; see usualPercentile
+	programs       map[string]*program
+	classCalls     map[string]profiledCalls
 	// hasUnansweredTriggers marks the components that also run without a captured reply: for a timer, an event or a hidden call.
 	hasUnansweredTriggers []bool
 }
 
 // NewRules derives the rules of m.
 func NewRules(m *model.Model) *Rules {
-	rules := &Rules{Model: m, timeouts: verdict.NewTimeouts(m)}
+	rules := &Rules{Model: m, timeouts: verdict.NewTimeouts(m), usualDurations: ledger.MeasureDurations(m, usualPercentile)}
 	byProgram := map[string][]expectation{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]
@@ -61,6 +64,7 @@ func NewRules(m *model.Model) *Rules {
 func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
 	if e.isSent = true; step.Operation == model.Call {
 		e.timeout = max(e.timeout, cmp.Or(step.Timeout, math.MaxInt64), step.LongestWait)
+		e.shortestTimeout = min(cmp.Or(e.shortestTimeout, step.Timeout), cmp.Or(step.Timeout, math.MaxInt64))
 	}
 	if rule.Period.Total() == 0 || step.Count*100 < rule.Count*99 {
 		return

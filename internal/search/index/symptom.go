@@ -75,7 +75,10 @@ func (c *requestCounter) countRequest(run *RunLinks, suspect Suspect) (isNew boo
 	if slices.Contains(earlier, own) {
 		return false, noReplier
 	}
-	if c.suspects[key] = append(earlier, own); len(earlier) == 0 {
+	if c.suspects[key] = append(earlier, own); len(earlier) == 0 { // the incident of a failed call can include its caller's refusals
+		earlier = c.suspects[requestKey{key.request, false}]
+	}
+	if len(earlier) == 0 || earlier[len(earlier)-1] == own {
 		return true, noReplier
 	}
 	return true, earlier[len(earlier)-1]
@@ -86,7 +89,7 @@ func (c *requestCounter) countRequest(run *RunLinks, suspect Suspect) (isNew boo
 func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (requests []countedRequest) {
 	waits, counter := r.indexWaits(), requestCounter{r.indexRequests(), map[requestKey][]Replier{}}
 	resolve := func(attribution Attribution) Attribution {
-		if attribution = r.locateHandshakeFault(waits.resolveAttribution(attribution), known); attribution.Sign.IsOfPath() {
+		if attribution = r.locateHandshakeFault(waits.resolveAttribution(attribution), known); attribution.Sign.IsOfPath() && attribution.Sign != IgnoredHandshake {
 			attribution.Component = deployment.UnknownComponent
 		}
 		return attribution

@@ -241,6 +241,9 @@ func (c *workCounter) summarizeWork(symptoms []Symptom) (suspects []SuspectWork,
 	isSuspect := map[Replier]bool{}
 	for _, symptom := range symptoms {
 		isSuspect[Replier{symptom.Host, symptom.Component}] = true
+		if symptom.Sign == IgnoredHandshake { // it can be a fault of either
+			isSuspect[Replier{symptom.Host, deployment.UnknownComponent}] = true
+		}
 	}
 	delete(isSuspect, noReplier)
 	for _, replier := range slices.SortedFunc(maps.Keys(isSuspect), compareRepliers) {
