@@ -12,9 +12,10 @@ const (
 	LateDelta                  // work of priority Delta that has exceeded passSlack
 	LargeQuery
 	Delta         // observation of live captures
+	HotDecisions  // solving of the live hosts whose tiles many queries read, or that a query cannot solve in time
 	LateDecisions // work of priority Decisions that has exceeded passSlack
 	Decisions     // solving and indexing of live captures
-	Backlog       // backfill, repair and scrubbing; it gets at most half of the cores
+	Backlog       // backfill, repair and scrubbing; it gets the cores that no other class takes
 
 	// PriorityCount is the number of priorities.
 	PriorityCount
@@ -22,14 +23,14 @@ const (
 
 func (p Priority) String() string {
 	return [...]string{
-		"peer_read", "small_query", "late_delta", "large_query", "delta", "late_decisions", "decisions", "backlog",
+		"peer_read", "small_query", "late_delta", "large_query", "delta", "hot_decisions", "late_decisions", "decisions", "backlog",
 	}[p]
 }
 
 // IsQuery reports whether a user waits for the tasks of p.
 func (p Priority) IsQuery() bool { return p == SmallQuery || p == LargeQuery }
 
-func (p Priority) hasSlack() bool { return p == Delta || p == Decisions || p == Backlog }
+func (p Priority) hasSlack() bool { return p == Delta || p == Decisions }
 
 // passSlack is how long after its due time a task of priority Delta or Decisions becomes late.
 const passSlack = 750 * time.Millisecond

@@ -180,14 +180,6 @@ func (s *Scheduler) GetStatistics(priority Priority) Statistics {
 	return Statistics{s.classes[priority].queue.Len(), s.classes[priority].startedAt, s.classes[priority].busyTime}
 }
 
-// GetPassTime returns the total time for which the live passes have held cores, divided by the number of cores.
-func (s *Scheduler) GetPassTime() (total time.Duration) {
-	for _, priority := range []Priority{LateDelta, Delta, LateDecisions, Decisions} {
-		total += s.GetStatistics(priority).BusyTime
-	}
-	return total / time.Duration(s.coreCount)
-}
-
 // GetTimeSinceQuery returns the time since a task of a query last took a core.
 func (s *Scheduler) GetTimeSinceQuery() time.Duration {
 	s.mutex.Lock()

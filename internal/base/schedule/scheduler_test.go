@@ -204,7 +204,7 @@ func TestOccasionalQueryPrecedesLatePasses(t *testing.T) {
 }
 
 func TestFloodOfSmallQueriesLeavesEveryOtherPriorityItsShare(t *testing.T) {
-	for priority, coreCount := range map[Priority]int{Delta: 4, Decisions: 4, LargeQuery: 1, Backlog: 1} {
+	for priority, coreCount := range map[Priority]int{Delta: 4, HotDecisions: 4, Decisions: 1, LargeQuery: 1, Backlog: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			const taskCount, taskTime = 200, 10 * time.Millisecond
 			s := New(7)
@@ -219,7 +219,7 @@ func TestFloodOfSmallQueriesLeavesEveryOtherPriorityItsShare(t *testing.T) {
 			}
 			others.Wait()
 			limit := taskCount/time.Duration(coreCount)*taskTime + taskTime
-			if priority == Delta || priority == Decisions {
+			if priority == Delta || priority == HotDecisions || priority == Decisions {
 				limit += passSlack
 			}
 			if elapsed := time.Since(start); elapsed > limit {

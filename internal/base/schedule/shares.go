@@ -4,14 +4,14 @@ import "time"
 
 // This file decides how many cores each priority may hold. journal/scheduling.md has the reasons.
 
-// Queries precede late passes while they use less than queryPercent of the cores, apart from a burst of maxQueryCredit on
-// each core. Beyond that, late passes precede them.
+// Queries precede late deltas and hot decisions while they use less than queryPercent of the cores, apart from a burst of
+// maxQueryCredit on each core. Beyond that, those precede them. The other decisions never do, since a query can solve their tiles.
 const (
 	queryPercent   = 40
 	maxQueryCredit = 250 * time.Millisecond
 )
 
-// minSharedCoreCount is the least core count of which small queries leave one to the backfill.
+// minSharedCoreCount is the least core count of which small queries leave one each to the late decisions and the backfill.
 const minSharedCoreCount = 4
 
 // ReserveCores keeps cores free for a small query until the caller calls release. Without it, other work would take
@@ -42,7 +42,7 @@ func (s *Scheduler) hasWaitingDelta() bool {
 // canResume reports whether a task of priority fits. It requires the mutex.
 func (s *Scheduler) canResume(priority Priority) bool {
 	ownCount := s.classes[priority].runningCount
-	lateCount := s.classes[LateDelta].runningCount + s.classes[LateDecisions].runningCount
+	lateCount := s.classes[LateDelta].runningCount + s.classes[HotDecisions].runningCount
 	lateShare := s.getLateShare()
 	switch {
 	case priority == PeerRead:
@@ -50,23 +50,33 @@ func (s *Scheduler) canResume(priority Priority) bool {
 	case priority == SmallQuery:
 		// Its tasks are so short that some are always being woken.
 		return ownCount+min(lateCount, lateShare) <= s.coreCount+s.coreCount/4
-	case priority == LateDecisions && s.hasWaitingDelta():
+	case (priority == HotDecisions || priority == LateDecisions) && s.hasWaitingDelta():
 		return false
-	case (priority == LateDelta || priority == LateDecisions) && lateCount < lateShare:
+	case (priority == LateDelta || priority == HotDecisions) && lateCount < lateShare:
 		return true
 	case s.mayExceedCoreCount(priority):
 		return true
-	case priority == Backlog && ownCount >= (s.coreCount+1)/2:
+	case s.isReserved(): // the next task of the query finds idle cores
+		return s.runningCount < s.getSlackLimit()
+	case priority.hasSlack() && s.countRunning(priority) >= s.getSlackLimit():
 		return false
-	case priority == Backlog && !s.isReserved(): // beside passes that take their two thirds, it would never catch up
-		return s.runningCount < s.coreCount-s.coreCount/6
-	case priority.hasSlack() || s.isReserved(): // a query that arrives finds idle cores
-		return s.runningCount < s.coreCount-s.coreCount/3
 	}
 	return s.runningCount < s.coreCount
 }
 
-// getLateShare returns the cores that no query takes from late passes. A tile costs them a fraction of what it costs on
+// getSlackLimit returns the core count without the third that stays idle for queries.
+func (s *Scheduler) getSlackLimit() int { return s.coreCount - s.coreCount/3 }
+
+// countRunning returns the number of running tasks of priority and of the more urgent ones. A limit that also counted the less
+// urgent tasks would let those keep every core that they get. It requires the mutex.
+func (s *Scheduler) countRunning(priority Priority) (count int) {
+	for index := range priority + 1 {
+		count += s.classes[index].runningCount
+	}
+	return count
+}
+
+// getLateShare returns the cores that no query takes from late deltas and hot decisions. A tile costs them a fraction of what it costs on
 // demand, so a flood of queries that starved them would raise the cost of later queries, also after the flood has ended.
 func (s *Scheduler) getLateShare() int {
 	if s.queryCredit > 0 {
@@ -92,16 +102,16 @@ func (s *Scheduler) chargeQueries(now time.Time, busyTime time.Duration) {
 }
 
 // mayExceedCoreCount reports whether priority may exceed the core count, so that a flood of small queries stops neither the large
-// ones nor the backfill.
+// ones, the late decisions nor the backfill.
 func (s *Scheduler) mayExceedCoreCount(priority Priority) bool {
 	return s.classes[priority].runningCount == 0 && s.classes[SmallQuery].queue.Len() > 0 &&
-		(priority == LargeQuery || priority == Backlog && s.coreCount >= minSharedCoreCount)
+		(priority == LargeQuery || (priority == LateDecisions || priority == Backlog) && s.coreCount >= minSharedCoreCount)
 }
 
 // canStart is canResume for a new task.
 func (s *Scheduler) canStart(priority Priority) bool {
-	if priority.hasSlack() && s.isReserved() && !s.mayExceedCoreCount(priority) {
-		return s.runningCount < (s.coreCount+3)/4 && s.canResume(priority)
+	if priority.hasSlack() && s.isReserved() {
+		return s.countRunning(priority) < (s.coreCount+3)/4 && s.canResume(priority)
 	}
 	return s.canResume(priority)
 }

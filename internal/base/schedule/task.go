@@ -8,7 +8,8 @@ import (
 )
 
 // maxResumeDelay bounds the wait of a task that is no longer blocked. It may hold a lock for which the running
-// tasks wait.
+// tasks wait. It applies to as many tasks of a priority as there are cores, and again to each further such number: hundreds of passes
+// that exceeded it together would take the processors from the queries.
 const maxResumeDelay = 100 * time.Millisecond
 
 // maxShortBlock is the wait up to which a task resumes at once, as after a read from the page cache. Another wait for a
@@ -225,16 +226,23 @@ func (s *Scheduler) tryCountYielder(priority Priority) bool {
 
 func (t *task) resume() { t.waitForCore(t.requestCore()) }
 
-// waitForCore returns once granted is closed, at once if it is nil, and after maxResumeDelay in any case.
+// waitForCore returns once granted is closed, at once if it is nil, and after getResumeTimeout in any case.
 func (t *task) waitForCore(granted chan struct{}) {
 	if granted == nil {
 		return
 	}
 	select {
 	case <-granted:
-	case <-time.After(maxResumeDelay):
+	case <-time.After(t.getResumeTimeout()):
 		t.forceAcquireCore()
 	}
+}
+
+func (t *task) getResumeTimeout() time.Duration {
+	s := t.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maxResumeDelay * time.Duration(1+max(s.classes[t.priority].resuming.Len()-1, 0)/s.coreCount)
 }
 
 // requestCore ends one Block. It returns nil if the caller may continue, and otherwise the channel to wait for.

@@ -65,8 +65,6 @@ type CollectorStatus struct {
 	DiskError string `json:"disk_error,omitempty"`
 	// IsRepairing says that it is making progress through RepairBacklog, and so will send its share of the missing copies.
 	IsRepairing bool `json:"repairing,omitempty"`
-	// PassSeconds is the time of all its cores that the live passes have taken since the process started.
-	PassSeconds float64 `json:"pass_seconds,omitempty"`
 }
 
 // GetSpareBytes returns what is free beyond the tenth of the disk that repair leaves to ingest. It may be negative.

@@ -236,7 +236,6 @@ func (n *Node) recreateDirectory(directory fileutil.Directory) error {
 func (n *Node) describeStorage() api.CollectorStatus {
 	description := n.replica.DescribeStorage()
 	description.RepairBacklog, description.IsRepairing = n.repair.CountBacklog(), n.repair.IsRepairing()
-	description.PassSeconds = n.scheduler.GetPassTime().Seconds()
 	return description
 }
 

@@ -60,6 +60,21 @@ func (n *Node) CheckIsolation() error {
 // GetOwner returns the live collector that processes the segments of host as they arrive. Owners have a similar load.
 func (n *Node) GetOwner(host string) api.Member { return n.cluster.GetOwner(host) }
 
+// GetOwnerSince is GetOwner with the time on the clock of host from which the catalog assigns it, or 0 for a default owner.
+func (n *Node) GetOwnerSince(host string) (owner api.Member, since int64) {
+	for {
+		assignment := n.cluster.GetState().Owners[host]
+		if owner = n.GetOwner(host); owner.ID == assignment.CollectorID {
+			return owner, assignment.Since
+		} else if n.cluster.GetState().Owners[host] == assignment {
+			return owner, 0
+		}
+	}
+}
+
+// SetPassTimer sets the source of the times by which owners are balanced. Call it before Run.
+func (n *Node) SetPassTimer(measure func() api.PassTimes) { n.ingest.MeasurePassTimes = measure }
+
 // RankOwners returns LiveMembers, those most likely to hold the data of host at the given time first.
 func (n *Node) RankOwners(host string, at int64) []api.Member { return n.cluster.RankOwners(host, at) }
 

@@ -57,7 +57,8 @@ type Node interface {
 	ListModels() []api.ModelInfo
 	LoadModel(version string, at int64) (*models.Loaded, error)
 	RankOwners(host string, at int64) []api.Member
-	GetOwner(host string) api.Member
+	GetOwnerSince(host string) (owner api.Member, since int64)
+	SetPassTimer(measure func() api.PassTimes)
 	Derived() *derived.Store
 	DerivedDirectory() string
 	Scheduler() *schedule.Scheduler
@@ -105,6 +106,7 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 	c.metrics = newMetrics(node.Metrics(), c.resources)
 	c.presolver = presolve.New(presolveCluster{node, c})
 	c.admission = newAdmission(node.Scheduler(), c.presolver.IsShedding)
+	node.SetPassTimer(c.presolver.MeasurePassTimes)
 	c.presolver.RegisterMetrics(node.Metrics())
 	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewResponseHandler(c.routeQuery))
 	node.Endpoint().RegisterService(forwardService, rpc.NewService(c.serveForwarded))

@@ -11,21 +11,24 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/coordinator/presolve"
 	"kilntrace/internal/cluster/dispatch"
+	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
 )
 
 const (
-	// exchangeBatchDelay is how long the exchanges of a live pass wait for those of others.
-	exchangeBatchDelay = 10 * time.Millisecond
+	// The exchanges of a live pass wait for those of others for batchDelayPerPeer for each other collector, so that the calls of one
+	// collector do not grow with their number, and at least for minBatchDelay.
+	minBatchDelay, batchDelayPerPeer = 8 * time.Millisecond, time.Millisecond
 	// backfillExchangeTime is how long an exchange of the backfill may wait for a core before it counts as slow.
 	backfillExchangeTime = time.Second
 	// A tile of up to liveTileAge probably has no record yet, and only its owner has the inputs in memory. Asking another
 	// collector within liveTileTime would repeat that work.
 	liveTileAge, liveTileTime = 10 * time.Second, time.Second
 	// expectedJobTime is how long a job may take before its worker can count as slow. Jobs vary in size, and where every
-	// collector is busy, one that took back the hosts of the others would miss its deadline.
+	// collector is busy, one that took back the hosts of the others would miss its deadline. It also applies to decisions: the tiles that
+	// take their owner longest are those that cost most to solve twice.
 	expectedJobTime = 2 * time.Second
 )
 
@@ -53,8 +56,25 @@ func (c *Coordinator) newOwnerSession(engine *query.Engine, pending []query.Pend
 	return engine.NewSession(query.SessionOptions{Pending: pending, Remote: &remote{Coordinator: c, engine: engine}})
 }
 
+// listTargets puts the live owner first for a tile that its passes have in memory. It need not be the first holder: it may be a default
+// owner, or keep no copy of a heavy host.
 func (r *remote) listTargets(task *query.Task) []api.Member {
-	return r.dispatchers[task.Kind].ListTargets(r.node.RankOwners(r.engine.Model().Deployment.Hosts[task.Host].Name, task.Tile.Range().Start))
+	host, start, dispatcher := r.engine.Model().Deployment.Hosts[task.Host].Name, task.Tile.Range().Start, r.dispatchers[task.Kind]
+	if !r.options.Presolves || !isLiveTile(task.Tile) {
+		return dispatcher.ListTargets(r.node.RankOwners(host, start))
+	}
+	owner, since := r.node.GetOwnerSince(host)
+	if start < since {
+		return dispatcher.ListTargets(r.node.RankOwners(host, start))
+	}
+	if targets := dispatcher.ListTargets([]api.Member{owner}); owner.ID == r.node.Self().ID || task.Kind == query.ExchangeTask && len(targets) > 0 {
+		return targets // an exchange has only one target
+	}
+	return dispatcher.ListTargets(placement.Defer(r.node.RankOwners(host, start), func(member api.Member) bool { return member.ID != owner.ID }))
+}
+
+func isLiveTile(tile timeline.Tile) bool {
+	return time.Since(time.Unix(0, tile.Range().End)).Abs() < liveTileAge
 }
 
 func (r *remote) FindWorker(task query.Task) int {
@@ -68,9 +88,10 @@ func (r *remote) RunTasks(ctx context.Context, tasks []query.Task) [][]byte {
 		return r.runBatched(ctx, header, tasks)
 	}
 	targets, expectedTime := r.listTargets(task), time.Duration(0)
-	if task.Kind == query.JobTask { // no other worker holds the same hosts
+	r.recordDemand(r.engine, task, len(targets) == 0)
+	if task.Kind == query.JobTask || task.Column == query.Decisions { // no other worker holds the same hosts, or is solving the tile
 		targets, expectedTime = targets[:min(len(targets), 1)], expectedJobTime
-	} else if time.Since(time.Unix(0, task.Tile.Range().End)) < liveTileAge {
+	} else if isLiveTile(task.Tile) {
 		expectedTime = liveTileTime
 	}
 	return sendCall(ctx, r.routers[task.Kind], targets, &taskCall{header, tasks}, expectedTime)
@@ -94,7 +115,7 @@ func (r *remote) runBatched(ctx context.Context, header taskHeader, tasks []quer
 	// itself: another would have to read most of them too.
 	batcher, isShared := r.exchangeBatcher, presolve.TakeBatchedRound(ctx)
 	if !isShared {
-		batcher = r.newExchangeBatcher(schedule.Detach(ctx), 0)
+		batcher = r.newExchangeBatcher(schedule.Detach(ctx), nil)
 	}
 	promises := make([]dispatch.Promise[[]byte], len(tasks))
 	type hostSlot struct {
@@ -127,9 +148,13 @@ type exchangeTarget struct {
 
 type exchangeBatcher = dispatch.Batcher[exchangeTarget, query.Task, []byte]
 
+func (c *Coordinator) getBatchDelay() time.Duration {
+	return max(minBatchDelay, batchDelayPerPeer*time.Duration(len(c.node.LiveMembers())-1))
+}
+
 // newExchangeBatcher returns a Batcher whose calls end with ctx.
-func (c *Coordinator) newExchangeBatcher(ctx context.Context, delay time.Duration) *exchangeBatcher {
-	return dispatch.NewBatcher(maxTaskCount, delay, func(target exchangeTarget, tasks []query.Task) [][]byte {
+func (c *Coordinator) newExchangeBatcher(ctx context.Context, getDelay func() time.Duration) *exchangeBatcher {
+	return dispatch.NewBatcher(maxTaskCount, getDelay, func(target exchangeTarget, tasks []query.Task) [][]byte {
 		var expectedTime time.Duration
 		if target.header.backfillSender != "" {
 			expectedTime = backfillExchangeTime

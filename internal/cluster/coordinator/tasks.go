@@ -47,7 +47,7 @@ func (c *Coordinator) registerTasks() {
 		})
 	}
 	c.exchanges = c.dispatchers[query.ExchangeTask].NewRouter(c.node.Lifetime(), nil)
-	c.exchangeBatcher = c.newExchangeBatcher(c.node.Lifetime(), exchangeBatchDelay)
+	c.exchangeBatcher = c.newExchangeBatcher(c.node.Lifetime(), c.getBatchDelay)
 }
 
 // serveTasks returns the handler of one rpc.Session. Except for exchanges, its calls share a query.Session with the caller's view.
@@ -73,7 +73,21 @@ func (c *Coordinator) serveTasks(ctx context.Context, kind query.TaskKind, encod
 			return nil, sessionErr
 		}
 		result, err := session.ServeTask(dueCtx, call.tasks[0])
+		if err == nil {
+			c.recordDemand(engine, &call.tasks[0], true)
+		}
 		return encodeResults([][]byte{result}), err
+	}
+}
+
+// recordDemand tells the presolver of a task that gets a tile for a query. isLocal says that this collector runs it.
+func (c *Coordinator) recordDemand(engine *query.Engine, task *query.Task, isLocal bool) {
+	if task.Kind != query.TileTask || !task.Priority.IsQuery() || !c.options.Presolves {
+		return
+	}
+	c.presolver.RecordDemand(task.Tile)
+	if isLocal && task.Column == query.Decisions {
+		c.presolver.RecordSolvedTile(engine.Model().Deployment.Hosts[task.Host].Name, task.Tile)
 	}
 }
 

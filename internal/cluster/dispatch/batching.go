@@ -12,7 +12,7 @@ import (
 // Batcher joins the requests for one target into few calls. It is safe for concurrent use.
 type Batcher[Target comparable, Request, Response any] struct {
 	maxCount int
-	delay    time.Duration
+	getDelay func() time.Duration
 	call     func(Target, []Request) []Response
 
 	mutex sync.Mutex
@@ -37,10 +37,10 @@ type Promise[Response any] struct {
 }
 
 // NewBatcher returns a Batcher that passes call at most maxCount requests. call returns a response for each, or nil. A
-// request waits for others for at most delay, or until Flush if that is 0.
-func NewBatcher[Target comparable, Request, Response any](maxCount int, delay time.Duration,
+// request waits for others for at most the result of getDelay, or until Flush if that is nil.
+func NewBatcher[Target comparable, Request, Response any](maxCount int, getDelay func() time.Duration,
 	call func(Target, []Request) []Response) *Batcher[Target, Request, Response] {
-	return &Batcher[Target, Request, Response]{maxCount: maxCount, delay: delay, call: call,
+	return &Batcher[Target, Request, Response]{maxCount: maxCount, getDelay: getDelay, call: call,
 		open: map[Target]*batch[Request, Response]{}}
 }
 
@@ -48,8 +48,8 @@ func NewBatcher[Target comparable, Request, Response any](maxCount int, delay ti
 func (b *Batcher[Target, Request, Response]) Add(target Target, request Request) Promise[Response] {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.open) == 0 && b.delay > 0 {
-		time.AfterFunc(b.delay, b.Flush)
+	if len(b.open) == 0 && b.getDelay != nil {
+		time.AfterFunc(b.getDelay(), b.Flush)
 	}
 	current := b.open[target]
 	if current == nil {

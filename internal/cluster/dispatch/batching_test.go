@@ -12,7 +12,7 @@ func TestBatcherJoinsRequestsByTarget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxCount, delay = 3, 10 * time.Millisecond
 		var callCount atomic.Int32
-		batcher := NewBatcher(maxCount, delay, func(target string, requests []int) []int {
+		batcher := NewBatcher(maxCount, func() time.Duration { return delay }, func(target string, requests []int) []int {
 			callCount.Add(1)
 			if target == "failing" {
 				return nil

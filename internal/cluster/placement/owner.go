@@ -46,7 +46,8 @@ func RankHolders(members []Member, weights Weights, hostHash uint64, slot timeli
 // ChooseDefaultOwner returns the owner of a host whose assigned owner, if any, is not among members.
 func ChooseDefaultOwner(members []Member, host string) Member { return Rank(members, host, 0)[0] }
 
-// Hosts move once the busiest collector exceeds the mean load by startImbalance, and until it is within endImbalance.
+// Hosts move once the busiest collector exceeds the mean load by startImbalance or the idlest falls below it by twice as much, and until
+// the busiest is within endImbalance.
 // The gap keeps fluctuations from moving hosts, since each move repeats some decoding.
 const (
 	startImbalance = 1.12
@@ -90,8 +91,12 @@ func BalanceOwners(members []Member, speeds, loads map[string]float64, current m
 	meanTime := totalLoad / totalSpeed
 	hotLoad := hotHostFactor * totalLoad / float64(len(loads))
 	limit := startImbalance * meanTime
+	// In a large cluster, the share of one idle collector raises the others by less than startImbalance.
+	if slices.ContainsFunc(shares, func(share *ownerShare) bool { return share.getTime() < (3-2*startImbalance)*meanTime }) {
+		limit = meanTime
+	}
 	for moveOneHost(shares, loads, limit, hotLoad) || moveOneHost(shares, loads, limit, totalLoad) {
-		limit = endImbalance * meanTime
+		limit = min(limit, endImbalance*meanTime)
 	}
 	owners := map[string]string{}
 	for index, share := range shares {

@@ -80,7 +80,8 @@ func (s *Service) balanceOwners(ctx context.Context) {
 		candidates := slices.DeleteFunc(state.ListStorageMembers(), func(member api.Member) bool {
 			return s.cluster.GetPeer(member.ID).GetDowntime() > ownerReplacementDelay
 		})
-		history.speeds.addSamples(s.listPassSamples(candidates, history.loads))
+		history.times.addReports(membership.GatherResponses(ctx, s.cluster, state, s.passTimesMethod, struct{}{}), history.loads,
+			func(host string) string { return s.cluster.GetOwner(host).ID })
 		changes := history.planAssignments(candidates, state.Owners)
 		if len(changes) == 0 {
 			continue
@@ -93,9 +94,9 @@ func (s *Service) balanceOwners(ctx context.Context) {
 
 // loadHistory is the leader's moving average of the traffic of each host that has uploaded recently.
 type loadHistory struct {
-	loads  map[string]float64
-	ends   map[string]int64
-	speeds speedHistory
+	loads map[string]float64
+	ends  map[string]int64
+	times timeHistory
 }
 
 func (h *loadHistory) addReports(reports []trafficReport) {
@@ -131,7 +132,8 @@ func (h *loadHistory) planAssignments(candidates []api.Member,
 		meanLoad += load / float64(len(candidates))
 	}
 	changes := map[string]placement.Assignment{}
-	for host, owner := range placement.BalanceOwners(candidates, h.speeds.getSpeeds(), h.loads, current) {
+	speeds, costs := h.times.getCosts(h.loads)
+	for host, owner := range placement.BalanceOwners(candidates, speeds, costs, current) {
 		previous := current[host]
 		isHeavy := h.loads[host] > startHeavyShare*meanLoad ||
 			previous.IsHeavy && h.loads[host] > endHeavyShare*meanLoad

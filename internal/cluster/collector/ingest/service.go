@@ -1,6 +1,6 @@
 // Package ingest is the write path. It takes batches of segments from agents, registers their epochs in the catalog,
 // and acknowledges them once two collectors have synced them. It also assigns hosts to owners by their measured
-// traffic.
+// traffic and processor time.
 package ingest
 
 import (
@@ -42,6 +42,8 @@ type Service struct {
 	FindDowntime func(ctx context.Context, name string, host catalog.Host, spans []catalog.Span) ([]timeline.Range, error)
 	// ReadWindow is read.Reader.ReadWindow. Set it before the first upload.
 	ReadWindow func(ctx context.Context, host string, span timeline.Range) (capture.Window, error)
+	// MeasurePassTimes is presolve.Presolver.MeasurePassTimes, or nil. Set it before Run.
+	MeasurePassTimes func() api.PassTimes
 
 	cluster          *membership.Cluster
 	replica          *replica.Replica
@@ -59,6 +61,7 @@ type Service struct {
 	copiedEnds       *rpc.Method[copiedEndsRequest, copiedEndsResponse]
 	overlaps         *rpc.Method[[]store.Descriptor, []bool]
 	trafficMethod    *rpc.Method[struct{}, trafficReport]
+	passTimesMethod  *rpc.Method[struct{}, api.PassTimes]
 
 	uploadedSegments, uploadErrors *prometheus.CounterVec
 	uploadedPackets                prometheus.Counter
@@ -87,6 +90,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	s.batchReplication = rpc.NewMethod(s.Endpoint, "replicate-batch", batchCodec, resultCodec, s.storeBatch)
 	s.commit = rpc.NewJSONMethod(s.Endpoint, "commit", s.applyCommit)
 	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)
+	s.passTimesMethod = rpc.NewJSONMethod(cluster.Endpoint, "pass-times", s.reportPassTimes)
 	s.copiedEnds = rpc.NewJSONMethod(cluster.Endpoint, "witness", s.listCopiedEnds)
 	s.overlaps = rpc.NewJSONMethod(cluster.Endpoint, "overlaps", s.listOverlaps)
 	local.BoundPeerWatermarks = s.boundPeerWatermarks

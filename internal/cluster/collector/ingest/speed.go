@@ -1,98 +1,100 @@
 package ingest
 
 import (
+	"context"
 	"slices"
 
 	"kilntrace/internal/cluster/api"
 )
 
 const (
-	// speedTolerance is the factor by which a collector may differ from the median one and keep an equal share.
-	speedTolerance = 1.1
-	// minSpeed leaves the slowest collector enough hosts to measure its recovery.
-	minSpeed = 0.15
-	// maxSpeed bounds the imbalance of the disks, since an owner holds a copy.
+	// maxSpeed is the most that a collector can exceed the cores of the median one. It bounds the imbalance of the disks, since an owner holds a copy.
 	maxSpeed = 1.3
-	// A collector whose passes take saturatedUtilization of its cores may be skipping tiles, so its need counts as
-	// saturationFactor times that.
-	saturatedUtilization = 0.85
-	saturationFactor     = 1.2
-	// minUtilization is the share of its cores that the passes must take on the median collector for speeds to matter.
-	minUtilization = 0.1
+	// Owners are balanced by time once an equal share of the packets would take startTimedUtilization of some collector's cores, and
+	// until that is below endTimedUtilization. Balancing does not change that figure. Smaller times are mostly noise.
+	startTimedUtilization = 0.25
+	endTimedUtilization   = 0.15
+	// timeSmoothing is the weight of the latest report in the time of a host.
+	timeSmoothing = 0.5
 )
 
-// passSample is the state of one collector at the end of a balanceInterval.
-type passSample struct {
-	seconds float64 // api.CollectorStatus.PassSeconds
-	load    float64 // of the hosts that it owns
+func (s *Service) reportPassTimes(context.Context, struct{}) (times api.PassTimes, _ error) {
+	if s.MeasurePassTimes != nil {
+		times = s.MeasurePassTimes()
+	}
+	times.CollectorID = s.cluster.Self().ID
+	return times, nil
 }
 
-// speedHistory holds moving averages of the load that each collector owns, and of the time that this takes. Its zero
-// value is empty.
-type speedHistory map[string]speedAverage
-
-type speedAverage struct {
-	latestSeconds, load, utilization float64
+// timeHistory holds what the passes of each host take on its owner. Its zero value is empty.
+//
+// A host takes longer on a slow collector, which therefore loses hosts until its time equals that of the others. The time after a move is
+// unknown until the new owner reports it.
+type timeHistory struct {
+	hosts      map[string]hostTime
+	coreCounts map[string]int // by collector id
+	isTimed    bool
 }
 
-// listPassSamples returns the sample of each responsive member, by id.
-func (s *Service) listPassSamples(members []api.Member, loads map[string]float64) map[string]passSample {
-	owned := map[string]float64{}
+type hostTime struct {
+	cores       float64
+	collectorID string // that has measured it
+}
+
+// addReports takes the times of the hosts of loads, each from the collector whose id getOwner returns.
+func (h *timeHistory) addReports(reports []api.PassTimes, loads map[string]float64, getOwner func(host string) string) {
+	previous := h.hosts
+	h.hosts, h.coreCounts = map[string]hostTime{}, map[string]int{}
+	totalLoad := 0.0
 	for host, load := range loads {
-		owned[s.cluster.GetOwner(host).ID] += load
-	}
-	samples := map[string]passSample{}
-	for _, member := range members {
-		if !s.cluster.IsSuspect(member) {
-			samples[member.ID] = passSample{s.cluster.GetPeer(member.ID).Status.PassSeconds, owned[member.ID]}
+		if totalLoad += load; previous[host].cores > 0 {
+			h.hosts[host] = previous[host]
 		}
 	}
-	return samples
-}
-
-// addSamples forgets the collectors that have restarted or have no sample.
-func (h *speedHistory) addSamples(samples map[string]passSample) {
-	next := speedHistory{}
-	for id, sample := range samples {
-		average, found := (*h)[id]
-		if found && sample.seconds >= average.latestSeconds {
-			utilization := (sample.seconds - average.latestSeconds) / balanceInterval.Seconds()
-			if utilization > saturatedUtilization {
-				utilization *= saturationFactor
+	utilization := 0.0
+	for _, report := range reports {
+		h.coreCounts[report.CollectorID] = report.CoreCount
+		ownedCores, ownedLoad := 0.0, 0.0
+		for host, cores := range report.HostCores {
+			if loads[host] == 0 || cores <= 0 || getOwner(host) != report.CollectorID {
+				continue
 			}
-			average.load += loadSmoothing * (sample.load - average.load)
-			average.utilization += loadSmoothing * (utilization - average.utilization)
-		} else {
-			average = speedAverage{}
+			if known := previous[host]; known.collectorID == report.CollectorID {
+				cores = known.cores + timeSmoothing*(cores-known.cores)
+			}
+			h.hosts[host] = hostTime{cores, report.CollectorID}
+			ownedCores, ownedLoad = ownedCores+cores, ownedLoad+loads[host]
 		}
-		average.latestSeconds = sample.seconds
-		next[id] = average
+		if ownedLoad > 0 {
+			utilization = max(utilization, ownedCores/ownedLoad*totalLoad/float64(len(reports)*max(report.CoreCount, 1)))
+		}
 	}
-	*h = next
+	h.isTimed = utilization >= startTimedUtilization || h.isTimed && utilization >= endTimedUtilization
 }
 
-// getSpeeds returns the argument of placement.BalanceOwners.
-func (h speedHistory) getSpeeds() map[string]float64 {
-	var utilizations, capacities []float64
-	for _, average := range h {
-		if average.utilization > 0 {
-			utilizations = append(utilizations, average.utilization)
-			capacities = append(capacities, average.load/average.utilization)
+// getCosts returns the arguments of placement.BalanceOwners. A host without a time has the mean time of its load.
+func (h *timeHistory) getCosts(loads map[string]float64) (speeds, costs map[string]float64) {
+	if !h.isTimed {
+		return nil, loads
+	}
+	timedCores, timedLoad := 0.0, 0.0
+	for host, measured := range h.hosts {
+		timedCores, timedLoad = timedCores+measured.cores, timedLoad+loads[host]
+	}
+	costs = map[string]float64{}
+	for host, load := range loads {
+		if costs[host] = h.hosts[host].cores; costs[host] == 0 {
+			costs[host] = load * timedCores / timedLoad
 		}
 	}
-	slices.Sort(utilizations)
-	slices.Sort(capacities)
-	middle := len(capacities) / 2
-	if len(capacities) == 0 || utilizations[middle] < minUtilization || capacities[middle] == 0 {
-		return nil
+	var coreCounts []int
+	for _, count := range h.coreCounts {
+		coreCounts = append(coreCounts, max(count, 1))
 	}
-	speeds := map[string]float64{}
-	for id, average := range h {
-		if average.utilization > 0 {
-			ratio := average.load / average.utilization / capacities[middle]
-			nearestToOne := min(max(1, ratio/speedTolerance), ratio*speedTolerance)
-			speeds[id] = min(max(nearestToOne, minSpeed), maxSpeed)
-		}
+	slices.Sort(coreCounts)
+	speeds = map[string]float64{}
+	for id, count := range h.coreCounts {
+		speeds[id] = min(float64(count)/float64(coreCounts[len(coreCounts)/2]), maxSpeed)
 	}
-	return speeds
+	return speeds, costs
 }

@@ -58,14 +58,14 @@ func (p *Presolver) runBackfill(ctx context.Context) {
 // usually need nothing.
 func (p *Presolver) visitDueBlocks(ctx context.Context, list *blockList, pending []api.PendingRange) bool {
 	start := time.Now()
-	changed, trusted := list.listDue(start)
+	changed, trusted := list.listDue(start, p.demand.listBlocks())
 	p.backlogCount.Store(int64(len(changed)))
-	for _, next := range slices.Concat(changed, trusted) {
+	for index, next := range slices.Concat(changed, trusted) {
 		if time.Since(start) > maxRoundTime || ctx.Err() != nil {
 			return false
 		}
 		p.visitBlock(ctx, p.newSnapshot(pending), next, list.getDueSpan(next))
-		if !next.isTrusted {
+		if index < len(changed) {
 			p.backlogCount.Add(-1)
 		}
 	}
@@ -83,6 +83,9 @@ func (p *Presolver) visitBlock(ctx context.Context, current *snapshot, next *blo
 		}
 	}
 	next.isDone = !v.isUnfinished.Load() && span == next.span
+	if next.isDone {
+		next.failureCounts = failureCounts{}
+	}
 	next.hasEarlyVisit = next.hasEarlyVisit || !next.isSettled && !v.isPostponed
 	next.retryDelay = min(max(minRetryDelay, 4*next.retryDelay), maxRetryDelay)
 	if v.isPostponed {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,6 +12,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
 )
 
 const (
@@ -45,7 +47,33 @@ type block struct {
 	arrivingCount    int64
 	arrivalChangedAt time.Time
 
-	version, generation uint64 // of the coverage
+	version, generation uint64        // of the coverage
+	failureCounts       failureCounts // of the tiles that visits have sampled, until it is done
+}
+
+// failureCounts holds numbers of failures by host. Its zero value is ready for concurrent use.
+type failureCounts struct {
+	mutex  sync.Mutex
+	byHost map[deployment.HostIndex]int64
+	total  int64
+}
+
+func (c *failureCounts) addCount(host deployment.HostIndex, count int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if count == 0 {
+		return
+	} else if c.byHost == nil {
+		c.byHost = map[deployment.HostIndex]int64{}
+	}
+	c.byHost[host] += count
+	c.total += count
+}
+
+func (c *failureCounts) getCount(host deployment.HostIndex) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.byHost[host]
 }
 
 // blockList holds the blocks with any coverage.
@@ -97,21 +125,32 @@ func (l *blockList) getDueSpan(next *block) timeline.Range {
 	return next.span.Intersect(timeline.Range{End: start - timeline.SlotLength})
 }
 
-// listDue returns the blocks that need a visit at now, the newest first, but those that lack only decisions last.
-func (l *blockList) listDue(now time.Time) (changed, trusted []*block) {
+// listDue returns the blocks that need a visit at now, the newest first, but those that lack only decisions last, and among them those with the
+// most failures first. The blocks whose starts are in demandedBlocks precede all others, in the same order. A query reads the hosts
+// of every collector, so all sweep the same block.
+func (l *blockList) listDue(now time.Time, demandedBlocks map[int64]bool) (changed, trusted []*block) {
 	var deferred []*block
 	for _, next := range l.blocks {
 		switch {
 		case next.isDone || l.getDueSpan(next).IsEmpty() || now.Before(next.retryAt):
 		case next.awaitsDecisions:
 			deferred = append(deferred, next)
-		case next.isTrusted:
+		case next.isTrusted && !demandedBlocks[next.span.Start]:
 			trusted = append(trusted, next)
 		default:
 			changed = append(changed, next)
 		}
 	}
-	return append(changed, deferred...), trusted
+	slices.SortStableFunc(deferred, func(a, b *block) int { return cmp.Compare(b.failureCounts.total, a.failureCounts.total) })
+	var demanded, others []*block
+	for _, next := range slices.Concat(changed, deferred) {
+		if demandedBlocks[next.span.Start] {
+			demanded = append(demanded, next)
+		} else {
+			others = append(others, next)
+		}
+	}
+	return append(demanded, others...), trusted
 }
 
 // listCovered returns the time that some host has delivered, widened to whole blocks.

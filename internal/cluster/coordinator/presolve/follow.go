@@ -19,13 +19,22 @@ const (
 	rankingPollCount = 8
 	// maxLiveOffset is how far from this collector's clock the watermark of a live host can be.
 	maxLiveOffset = time.Minute
-	// maxWatermarkStep is the most that a watermark advances between two polls without leaving a backlog below it. An
-	// agent that reconnects sends its latest two seconds first.
+	// maxWatermarkStep is the most that a watermark advances beyond the time between two polls without leaving a backlog
+	// below it. An agent that reconnects sends its latest two seconds first.
 	maxWatermarkStep = int64(2500 * time.Millisecond)
-	// The passes are behind if more than one in behindDivisor is overdue by more than maxOverdueTime. A flood of queries
+	// The essential passes are behind if more than one in behindDivisor is overdue by more than maxOverdueTime. A flood of queries
 	// alone delays them by less.
 	behindDivisor  = 4
 	maxOverdueTime = int64(1500 * time.Millisecond)
+	// A tile that starts when it is due often reads later time, in a storm two times in three, and is then derived again. So all tiles start up to
+	// maxPostponement later, until such attempts weigh only one part in derivedPerAwaited. That falls by at most postponementStep in a
+	// poll. The weight of an attempt is its busy time and attemptOverhead.
+	maxPostponement   = int64(1250 * time.Millisecond)
+	postponementStep  = int64(15 * time.Millisecond)
+	derivedPerAwaited = 25
+	attemptOverhead   = 200 * time.Microsecond
+	// maxHandoverOffset is how far from the watermark a change of owner can apply. After a step of the host's clock it may be farther.
+	maxHandoverOffset = int64(15 * time.Second)
 )
 
 // hostState is what the polls have shown of a live host.
@@ -53,6 +62,7 @@ type liveHost struct {
 	pollCount int // at the latest poll that found it live
 	// polledWatermark is the watermark without the postponement of the follower.
 	polledWatermark int64
+	hadOtherOwner   bool // at the previous poll
 }
 
 func (h *liveHost) stopPasses() {
@@ -67,6 +77,7 @@ type follower struct {
 	*Presolver
 	hosts     map[string]*liveHost
 	pollCount int
+	polledAt  time.Time
 	running   sync.WaitGroup
 	// postponement is subtracted from the watermarks; see maxPostponement.
 	postponement int64
@@ -93,25 +104,23 @@ func (p *Presolver) followLiveHosts(ctx context.Context) {
 func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 	f.latest.Store(f.newSnapshot(pending))
 	f.pollCount++
-	if f.postponement = max(f.postponement-postponementDecay, 0); f.IsShedding() {
-		f.postponement = maxPostponement
-		f.shedAt.Store(time.Now().UnixNano())
-	}
+	f.adjustPostponement()
 	now := time.Now()
+	if f.IsShedding() {
+		f.shedAt.Store(now.UnixNano())
+	}
 	for _, next := range pending {
 		if !next.IsSilent() && now.Sub(time.Unix(0, next.Start)).Abs() <= maxLiveOffset {
-			f.recordWatermark(next.Host, next.Start)
+			f.recordWatermark(next.Host, next.Start, now.Sub(f.polledAt))
 		}
 	}
+	f.polledAt = now
 	for name, host := range f.hosts {
-		isLive := host.pollCount == f.pollCount
-		if !isLive {
+		if host.pollCount == f.pollCount {
+			f.applyOwner(ctx, name, host)
+		} else {
 			delete(f.hosts, name)
-		}
-		if !isLive || !f.cluster.OwnsLiveHost(name) {
 			host.stopPasses()
-		} else if host.passes == nil {
-			f.startPasses(ctx, name, host)
 		}
 		for _, running := range host.passes {
 			running.notifyState(host.hostState)
@@ -124,15 +133,49 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 	}
 }
 
+// applyOwner starts or stops the passes of host. At a change of owner, the previous one completes the slots before the change, and the next
+// starts there, so that no slot is lost.
+func (f *follower) applyOwner(ctx context.Context, name string, host *liveHost) {
+	isOwner, since := f.cluster.OwnsLiveHost(name)
+	isHandover := time.Duration(since-host.watermark).Abs() <= time.Duration(maxHandoverOffset)
+	if isOwner && host.passes == nil {
+		first := host.getFirstSlot()
+		if isHandover && host.hadOtherOwner {
+			first = max(timeline.SlotAt(since), host.getContinuousSlot())
+		}
+		f.startPasses(ctx, name, host, first)
+	}
+	host.hadOtherOwner = !isOwner
+	endTile := timeline.Tile(noEndTile)
+	if !isOwner {
+		endTile = timeline.TileAt(since)
+	}
+	for _, running := range host.passes {
+		running.endTile.Store(int64(endTile))
+	}
+	if !isOwner && host.passes != nil && (!isHandover || host.passes[query.Deltas].hasEnded() && host.passes[query.Decisions].hasEnded()) {
+		host.stopPasses()
+	}
+}
+
+func (f *follower) adjustPostponement() {
+	awaited, derived := f.awaitedWeight.Swap(0), f.derivedWeight.Swap(0)
+	change := float64(derivedPerAwaited*awaited-derived) / float64(max(awaited+derived, 1))
+	f.postponement = min(max(f.postponement+int64(change*float64(postponementStep)), 0), maxPostponement)
+}
+
 // measureLags sets lags and isBehind.
 func (f *follower) measureLags() {
 	var lags [query.ColumnCount]int64
-	var passCount, overdueCount int
+	var essentialCount, overdueCount int
 	for _, host := range f.hosts {
 		for _, running := range host.passes {
 			lags[running.column] = max(lags[running.column], running.getLag(host.hostState), 1)
-			passCount++
-			if running.getOverdueTime(host.hostState) > maxOverdueTime {
+			if !running.isEssential() {
+				continue
+			}
+			essentialCount++
+			if running.getOverdueTime(host.hostState)-running.getPeerDelay() > maxOverdueTime {
 				overdueCount++
 			}
 		}
@@ -140,24 +183,25 @@ func (f *follower) measureLags() {
 	for column, lag := range lags {
 		f.lags[column].Store(lag)
 	}
-	f.isBehind.Store(overdueCount*behindDivisor > passCount)
+	f.isBehind.Store(overdueCount*behindDivisor > essentialCount)
 }
 
-func (f *follower) recordWatermark(name string, watermark int64) {
+func (f *follower) recordWatermark(name string, watermark int64, sincePoll time.Duration) {
 	host := f.hosts[name]
 	if host == nil {
 		host = &liveHost{hostState: hostState{continuousFrom: watermark}}
 		f.hosts[name] = host
-	} else if watermark-host.polledWatermark > maxWatermarkStep {
+	} else if watermark-host.polledWatermark > maxWatermarkStep+int64(sincePoll) {
 		host.continuousFrom = watermark
 	}
 	host.polledWatermark, host.watermark, host.pollCount = watermark, watermark-f.postponement, f.pollCount
 }
 
-func (f *follower) startPasses(ctx context.Context, name string, host *liveHost) {
+func (f *follower) startPasses(ctx context.Context, name string, host *liveHost, first timeline.Slot) {
 	progress := make(chan struct{}, 1)
 	for column := range query.ColumnCount {
 		started := f.newPass(name, column, host.hostState)
+		started.moveTo(getFirstTile(first))
 		started.progress = progress
 		if column == query.Decisions {
 			started.deltas = host.passes[query.Deltas]

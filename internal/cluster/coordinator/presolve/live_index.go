@@ -17,12 +17,16 @@ const (
 	indexDelay = int64(5 * time.Second)
 	// indexInterval is how often the watermarks are tested for that.
 	indexInterval = 500 * time.Millisecond
+	// maxIndexRetryAge is the number of slots after which an index that lacks a delta is left to the backfill. Until then it is built
+	// again whenever its age has doubled.
+	maxIndexRetryAge = 16
 )
 
 // followFailureIndexes stores the failure index of each live slot for which this collector is responsible. The backfill
-// gets no core on a busy cluster, so it only replaces those that were incomplete.
+// gets no core on a busy cluster, so it only replaces those that stay incomplete.
 func (p *Presolver) followFailureIndexes(ctx context.Context) {
 	var latest timeline.Slot
+	retryAges := map[timeline.Slot]timeline.Slot{} // by incomplete slot
 	for wait.Sleep(ctx, indexInterval) {
 		if p.lags[query.Deltas].Load() == 0 {
 			continue
@@ -34,7 +38,15 @@ func (p *Presolver) followFailureIndexes(ctx context.Context) {
 		}
 		due := timeline.SlotAt(watermark-indexDelay) - 1
 		for slot := max(latest+1, due-2); slot <= due; slot++ {
-			p.storeFailureIndex(ctx, pending, slot)
+			retryAges[slot] = 0
+		}
+		for slot, age := range retryAges {
+			if due-slot < age {
+				continue
+			}
+			if retryAges[slot] = max(2*(due-slot), 1); p.storeFailureIndex(ctx, pending, slot) || retryAges[slot] > maxIndexRetryAge {
+				delete(retryAges, slot)
+			}
 		}
 		latest = due
 	}
@@ -55,12 +67,13 @@ func findMedianWatermark(pending []api.PendingRange) (watermark int64, found boo
 	return watermarks[len(watermarks)/2], true
 }
 
-func (p *Presolver) storeFailureIndex(ctx context.Context, pending []api.PendingRange, slot timeline.Slot) {
+// storeFailureIndex reports whether a later call would store no better index.
+func (p *Presolver) storeFailureIndex(ctx context.Context, pending []api.PendingRange, slot timeline.Slot) bool {
 	engine, err := p.cluster.FindEngine("", slot.Range().Start)
 	if err != nil || !p.cluster.OwnsSlot(query.SiteName, slot) {
-		return
+		return true
 	}
 	session := p.newSnapshot(pending).getSession(engine, schedule.Delta, 0)
-	_, err = session.StoreFailureIndex(schedule.WithDueTime(ctx, time.Now()), slot)
-	p.reportDefect(query.SiteName, getFirstTile(slot), err)
+	isComplete, err := session.StoreFailureIndex(schedule.WithDueTime(ctx, time.Now()), slot)
+	return p.reportDefect(query.SiteName, getFirstTile(slot), err) || isComplete
 }

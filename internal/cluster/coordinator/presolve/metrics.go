@@ -25,6 +25,8 @@ func (p *Presolver) RegisterMetrics(registerer prometheus.Registerer) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "backlog_seconds",
 		Help: "Captured time that has changed, and that the backfill has yet to visit."},
 		func() float64 { return time.Duration(p.backlogCount.Load() * blockLength).Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "queued_slots", Help: "Slots of 2 s whose skipped decisions await a core."},
+		func() float64 { return float64(p.hotSlots.countSlots() + p.coldSlots.countSlots()) })
 	for column := range query.ColumnCount {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name:        "lag_seconds",

@@ -27,6 +27,9 @@ const (
 type pace struct {
 	position atomic.Int64 // a timeline.Tile
 
+	stepMutex sync.Mutex // is held during advancePosition
+	steppedAt time.Time
+
 	mutex sync.Mutex
 	peers map[string]peerPosition // by collector id
 }
@@ -37,6 +40,20 @@ type peerPosition struct {
 }
 
 func (p *pace) setPosition(tile timeline.Tile) { p.position.Store(int64(tile)) }
+
+// advancePosition returns once the sweep may derive tile.
+func (p *pace) advancePosition(ctx context.Context, tile timeline.Tile) {
+	p.stepMutex.Lock()
+	defer p.stepMutex.Unlock()
+	position := timeline.Tile(p.position.Load())
+	if position != NoPosition && tile <= position {
+		return
+	} else if position != NoPosition {
+		p.waitForPeers(ctx, time.Since(p.steppedAt))
+	}
+	p.setPosition(tile)
+	p.steppedAt = time.Now()
+}
 
 // GetPosition returns the tile whose deltas the backfill is deriving, or NoPosition.
 func (p *Presolver) GetPosition() timeline.Tile { return timeline.Tile(p.pace.position.Load()) }

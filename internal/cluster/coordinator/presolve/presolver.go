@@ -1,6 +1,6 @@
 // Package presolve derives and stores the columns of every tile before a query asks for them. One pass per host and
-// column follows each live capture, and a backfill covers the rest of the retention period with spare cores. Queries
-// never depend on either: they compute what is absent. journal/derived-records.md has the measurements.
+// column follows each live capture. With spare cores, a queue completes the slots that those have skipped, and a backfill covers the rest of
+// the retention period. Queries never depend on any of them: they compute what is absent. journal/derived-records.md has the measurements.
 package presolve
 
 import (
@@ -35,8 +35,9 @@ type Cluster interface {
 	// NewPresolveSession returns a Session that waits for the running agents that are at most timeout behind its reads.
 	// If asksOwners is set, it takes the records of other collectors' hosts from those.
 	NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration, asksOwners bool) *query.Session
-	// OwnsLiveHost reports whether this collector follows the capture of host.
-	OwnsLiveHost(host string) bool
+	// OwnsLiveHost reports whether this collector follows the capture of host. since is the time on the host's clock at which its latest
+	// change of owner applies, or 0.
+	OwnsLiveHost(host string) (isOwner bool, since int64)
 	// OwnsSlot reports whether this collector backfills a slot of host.
 	OwnsSlot(host string, slot timeline.Slot) bool
 	// ListRecords returns the spans of the records on this collector's disk that overlap span.
@@ -67,14 +68,22 @@ type Presolver struct {
 	backlogCount atomic.Int64                     // of the changed blocks that the backfill has yet to visit
 	lags         [query.ColumnCount]atomic.Int64  // of the slowest pass behind its watermark; 0 without a pass
 	deltaLag     atomic.Int64                     // see lateDeltaDivisor
-	shedAt       atomic.Int64                     // when IsShedding last held, or else skippedAt
-	skippedAt    atomic.Int64                     // when a pass last skipped on saturated cores
-	isBehind     atomic.Bool                      // many passes are overdue
-	pace         pace
+	shedAt       atomic.Int64                     // when IsShedding last held, or else essentialSkippedAt
+	// skippedAt is when a pass last skipped on saturated cores, and essentialSkippedAt the same for an essential pass.
+	skippedAt, essentialSkippedAt atomic.Int64
+	isBehind                      atomic.Bool // many essential passes are overdue
+	// The weights of the attempts at a tile that have derived it, and that have awaited an agent, since the latest poll.
+	derivedWeight, awaitedWeight atomic.Int64
+	costs                        costTable
+	demand                       demandTable
+	hotSlots, coldSlots          slotQueue
+	pace                         pace
 }
 
 // New returns a Presolver for cluster.
-func New(cluster Cluster) *Presolver { return &Presolver{cluster: cluster} }
+func New(cluster Cluster) *Presolver {
+	return &Presolver{cluster: cluster, hotSlots: slotQueue{added: make(chan struct{}, 1)}, coldSlots: slotQueue{added: make(chan struct{}, 1)}}
+}
 
 // Run derives tiles until ctx ends.
 func (p *Presolver) Run(ctx context.Context) {
@@ -82,6 +91,10 @@ func (p *Presolver) Run(ctx context.Context) {
 	loops.Go(func() { p.followLiveHosts(ctx) })
 	loops.Go(func() { p.followFailureIndexes(ctx) })
 	loops.Go(func() { pprof.Do(ctx, pprof.Labels(workLabel, "backfill"), p.runBackfill) })
+	for range p.cluster.Scheduler().CoreCount() {
+		loops.Go(func() { p.completeSlots(ctx, &p.hotSlots, schedule.HotDecisions) })
+		loops.Go(func() { p.completeSlots(ctx, &p.coldSlots, schedule.Backlog) })
+	}
 	loops.Wait()
 }
 
@@ -93,7 +106,17 @@ func (p *Presolver) GetTileLifetime() time.Duration {
 		return 0
 	}
 	// The handlers of its slot are the last readers of a tile.
-	return time.Duration(min(max(lag, usualLag), maxStartedLags[query.Deltas]) + handlerReach)
+	return time.Duration(min(max(lag, usualLag), maxLag+timeline.SlotLength) + handlerReach)
+}
+
+// findSlot reports whether this collector has a valid record of slot, or has taken one from another holder.
+func (p *Presolver) findSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, column query.Column) (bool, error) {
+	engine := session.Engine()
+	found, err := session.HasSlot(ctx, host, slot, column)
+	if found || err != nil || !p.cluster.CopyRecord(ctx, engine.Model().Deployment.Hosts[host].Name, slot, engine.GetVariant(column)) {
+		return found, err
+	}
+	return session.HasSlot(ctx, host, slot, column)
 }
 
 func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host deployment.HostIndex,
@@ -110,12 +133,22 @@ func (p *Presolver) callHandlers(ctx context.Context, session *query.Session, ho
 	pprof.Do(ctx, pprof.Labels(workLabel, "locks"), func(ctx context.Context) {
 		_ = session.StoreLockIndex(ctx, host, slot) // a query scans a slot that has none
 	})
-	if p.hasShedWithin(handlerPause) { // a search builds the entries that it lacks
+	if p.areHandlersPaused() { // a search builds the entries that it lacks
 		return
 	}
 	for _, handle := range p.Handlers {
 		pprof.Do(ctx, pprof.Labels(workLabel, "handlers"), func(ctx context.Context) { handle(ctx, session, host, slot) })
 	}
+}
+
+// findHost returns the engine that applies to slot and the index of name in its model, or nil if there is none.
+func (p *Presolver) findHost(name string, slot timeline.Slot) (*query.Engine, deployment.HostIndex) {
+	if engine, err := p.cluster.FindEngine("", slot.Range().Start); err == nil {
+		if host, isKnown := engine.Model().Deployment.FindHost(name); isKnown {
+			return engine, host
+		}
+	}
+	return nil, 0
 }
 
 // reportDefect logs and counts err if it is a panic, and reports whether it is.

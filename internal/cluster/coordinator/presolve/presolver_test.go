@@ -37,16 +37,19 @@ type liveCluster struct {
 	engine   *query.Engine
 	captured timeline.Range
 
-	mutex         sync.Mutex
-	stoppedAt     map[string]int64 // the watermarks of the silent agents
-	records       map[recordKey][]byte
-	remoteRecords map[recordKey][]byte      // of the other holders
-	isEmpty       bool                      // other collectors hold all segments
-	isLost        bool                      // every range is a hole
-	backlogs      map[string]timeline.Range // by host: a hole below its watermark
-	expiredEnd    int64
-	putCount      int
-	readCounts    map[recordKey]int
+	mutex                 sync.Mutex
+	stoppedAt             map[string]int64 // the watermarks of the silent agents
+	records               map[recordKey][]byte
+	remoteRecords         map[recordKey][]byte               // of the other holders
+	isEmpty               bool                               // other collectors hold all segments
+	isLost                bool                               // every range is a hole
+	backlogs              map[string]timeline.Range          // by host: a hole below its watermark
+	agentDelays           map[string]int64                   // by host: how far its running agent is behind
+	getOwnership          func() (isOwner bool, since int64) // of every host; nil owns them all
+	isBackfilledElsewhere bool
+	expiredEnd            int64
+	putCount              int
+	readCounts            map[recordKey]int
 }
 
 func newLiveCluster(t *testing.T, w *workloadtest.Workload, resources *query.Resources) *liveCluster {
@@ -122,7 +125,7 @@ func (c *liveCluster) ListPending(context.Context, time.Duration) (pending []api
 	now := time.Now().UnixNano()
 	for _, host := range c.Hosts() {
 		next := api.PendingRange{Missing: timeline.Missing{Host: host,
-			Range: timeline.Range{Start: timeline.TileAt(now).Range().Start, End: api.OpenEnd}}}
+			Range: timeline.Range{Start: timeline.TileAt(now - c.agentDelays[host]).Range().Start, End: api.OpenEnd}}}
 		if watermark, isSilent := c.stoppedAt[host]; isSilent && watermark < now {
 			next.Start, next.Silence = watermark, time.Duration(now-watermark)
 		}
@@ -151,10 +154,16 @@ func (c *liveCluster) FindEngine(string, int64) (*query.Engine, error)     { ret
 func (c *liveCluster) FindModelVersion(int64) string                       { return c.engine.ModelVersion() }
 func (c *liveCluster) CoverageGeneration() uint64                          { return 0 }
 func (c *liveCluster) GetCoverageVersion(timeline.Range, ...string) uint64 { return 0 }
-func (c *liveCluster) OwnsLiveHost(string) bool                            { return true }
-func (c *liveCluster) OwnsSlot(string, timeline.Slot) bool                 { return true }
+func (c *liveCluster) OwnsSlot(string, timeline.Slot) bool                 { return !c.isBackfilledElsewhere }
 func (c *liveCluster) Scheduler() *schedule.Scheduler                      { return c.engine.Scheduler() }
 func (c *liveCluster) Logger() *slog.Logger                                { return slog.Default() }
+
+func (c *liveCluster) OwnsLiveHost(string) (isOwner bool, since int64) {
+	if c.getOwnership == nil {
+		return true, 0
+	}
+	return c.getOwnership()
+}
 
 func (c *liveCluster) sleepUntil(offset time.Duration) {
 	time.Sleep(time.Until(time.Unix(0, c.captured.Start).Add(offset)))

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 )
 
-// maxBatchedRounds is the number of round trips that a tile usually needs. One that needs more, as under a large skew,
+// maxBatchedRounds is more round trips than a tile usually needs: in a storm, ten. One that needs more, as under a large skew,
 // no longer delays its calls, since queries may be waiting for it.
-const maxBatchedRounds = 3
+const maxBatchedRounds = 16
 
 type roundsKey struct{}
 

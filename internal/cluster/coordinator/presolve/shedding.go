@@ -10,88 +10,81 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
-	"kilntrace/internal/model/deployment"
 )
 
-// Short of cores, a collector derives deltas first, then the decisions of the hosts with the most failures, which
-// most queries read, and which cost a query seconds to solve. Those precede the decisions of other hosts, however late these are. A host
-// with fewer failures also leaves a slot at a smaller lag. journal/shedding.md has the measurements.
+// Short of cores, a collector first derives what is essential: all deltas, and the decisions of the hot hosts. Most queries read those,
+// and would take seconds to solve them. The other decisions get the cores that remain after the queries, in the order of their value, and a host of
+// less value leaves a slot at a smaller lag. Queries solve such tiles in milliseconds, so skipping them is no overload.
+// journal/bug-site-overload.md has the measurements.
 
 const (
-	// maxLag is how far behind its watermark a pass can start a slot. The caches hold about that much time. A later pass of
-	// deltas makes the owners of all its peers parse evicted tiles again, which delays them too.
+	// maxLag is how far behind its watermark a pass that is not essential can start a slot on saturated cores. The caches hold about that much time.
 	maxLag = int64(5 * time.Second)
-	// maxLagReduction is how much smaller maxLag is, under overload, for the host with the fewest failures.
+	// maxLagReduction is how much smaller maxLag is, under overload, for the host of the least value.
 	maxLagReduction = maxLag / 2
 	// advancePerRank is how much earlier, under overload, the decisions of a host are due than those of the next in rank.
 	advancePerRank = 500 * time.Millisecond
-	// One host in hotDivisor is hot, by its rank.
-	hotDivisor = 10
-	// In a storm, two thirds of the tiles that start when they are due read later time, and are derived again. So a collector that sheds
-	// starts each tile maxPostponement later. Afterwards that falls by postponementDecay in each poll.
-	maxPostponement   = int64(1250 * time.Millisecond)
-	postponementDecay = int64(10 * time.Millisecond)
+	// A host is hot if it has failures and is among the first of hotDivisor by its value, or if a tile takes minHotSolveTime to solve. A trace has
+	// dozens of hops in sequence.
+	hotDivisor      = 10
+	minHotSolveTime = 10 * time.Millisecond
+	// failureRateScale is the failureRate of one failure in each tile.
+	failureRateScale = 256
 )
 
-// maxStartedLags holds, by column, how far behind a pass can continue a slot. Decisions follow their deltas, and read mostly those.
-var maxStartedLags = [query.ColumnCount]int64{query.Deltas: maxLag + timeline.SlotLength, query.Decisions: 2 * maxLag}
+// maxEssentialLag is maxLag for an essential pass, and for any pass while cores are idle. A pass of deltas that is later than the caches
+// reach makes the owners of its peers parse their tiles again, but a query without its records would do that too.
+const maxEssentialLag = 2 * maxLag
 
 // The deltas of busy hosts fall behind first. So the lag of the latest one in lateDeltaDivisor counts for the decisions of every host.
 const lateDeltaDivisor = 10
 
-// After the passes have shed, the handlers leave them the cores for handlerPause, and the backfill for backfillPause. Its reads
-// are urgent on other collectors, and evict the tiles of their passes.
+// The handlers leave the passes their cores for handlerPause after any has skipped, and the backfill for backfillPause after IsShedding. Its
+// reads evict the tiles of the passes on other collectors.
 const (
 	handlerPause  = 4 * time.Second
-	backfillPause = 10 * time.Second
+	backfillPause = 2 * time.Second
 )
 
 // errShed says that a tile got no core before its pass had to leave its slot.
 var errShed = errors.New("the tile got no core within the maximum lag of its pass")
 
-// countFailures adds the failures of p.tile, whose observation is in memory, to the moving average of the host.
-func (p *pass) countFailures(ctx context.Context, session *query.Session, host deployment.HostIndex) {
-	const scale, weightDivisor = 256, 4
-	observation, err := session.ReadObservation(ctx, host, p.tile)
-	if err != nil {
-		return
-	}
-	count := int64(len(observation.Blocks) + len(observation.Resets))
-	for index := range observation.Events {
-		if event := &observation.Events[index]; event.Failure || event.IsConnectionFailure() {
-			count++
-		}
-	}
-	p.failureRate.Add((count*scale - p.failureRate.Load()) / weightDivisor)
+// updateFailureRate adds the failures of one tile to the moving average of the host.
+func (p *pass) updateFailureRate(count int64) {
+	const weightDivisor = 4
+	p.failureRate.Store((count*failureRateScale + (weightDivisor-1)*p.failureRate.Load()) / weightDivisor)
 }
 
-// rankHosts sets lagReduction, advance and isHot of the passes, and deltaLag.
+// rankHosts sets value, lagReduction, advance and isHot of the passes, deltaLag and costs. The value of a host is about the time
+// that queries would spend on solving its tiles, since they start at failures.
 func (f *follower) rankHosts() {
-	type rankedHost struct {
-		passes []*pass
-		rate   int64
-	}
-	var ranked []rankedHost
+	var ranked [][]*pass
 	var lags []int64
-	for _, host := range f.hosts {
+	owned := map[string][]*pass{}
+	for name, host := range f.hosts {
 		if host.passes != nil {
-			deltas := host.passes[query.Deltas]
-			ranked = append(ranked, rankedHost{host.passes, deltas.failureRate.Load()})
+			deltas, decisions := host.passes[query.Deltas], host.passes[query.Decisions]
+			solveTime, _ := decisions.cost.getMean()
+			decisions.value.Store((1 + deltas.failureRate.Load()) * (1 + solveTime.Milliseconds()))
+			ranked, owned[name] = append(ranked, host.passes), host.passes
 			lags = append(lags, deltas.getLag(host.hostState)-deltas.getPeerDelay())
 		}
 	}
+	f.costs.setPasses(owned)
 	if slices.Sort(lags); len(lags) > 0 {
 		f.deltaLag.Store(lags[len(lags)-1-len(lags)/lateDeltaDivisor])
 	}
-	slices.SortFunc(ranked, func(a, b rankedHost) int {
-		return cmp.Or(cmp.Compare(b.rate, a.rate), cmp.Compare(a.passes[0].host, b.passes[0].host))
+	slices.SortFunc(ranked, func(a, b []*pass) int {
+		return cmp.Or(cmp.Compare(b[query.Decisions].value.Load(), a[query.Decisions].value.Load()), cmp.Compare(a[0].host, b[0].host))
 	})
-	for rank, next := range ranked {
-		for _, running := range next.passes {
+	for rank, passes := range ranked {
+		solveTime, _ := passes[query.Decisions].cost.getMean()
+		isHot := solveTime >= minHotSolveTime || rank*hotDivisor < len(ranked) && passes[query.Deltas].failureRate.Load() > 0
+		for _, running := range passes {
 			running.lagReduction.Store(maxLagReduction * int64(rank) / int64(len(ranked)))
+			running.isHot.Store(isHot)
 		}
-		next.passes[query.Decisions].advance.Store(int64(advancePerRank) * int64(len(ranked)-rank))
-		next.passes[query.Decisions].isHot.Store(rank*hotDivisor < len(ranked))
+		passes[query.Decisions].advance.Store(int64(advancePerRank) * int64(len(ranked)-rank))
 	}
 }
 
@@ -100,13 +93,13 @@ func (p *pass) getRemainingLag(state hostState, tile timeline.Tile) int64 {
 	lag := state.watermark - tile.Range().Start - p.getPeerDelay()
 	switch {
 	case tile != getFirstTile(timeline.SlotAt(tile.Range().Start)):
-		return maxStartedLags[p.column] - lag
+		return maxEssentialLag + timeline.SlotLength - lag
 	case p.column == query.Deltas && p.cluster.Scheduler().IsSaturated(schedule.LateDelta):
-		return maxLag - p.lagReduction.Load() - lag
-	case p.column == query.Decisions && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions):
+		return maxEssentialLag - p.lagReduction.Load() - lag
+	case !p.isEssential() && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions):
 		return maxLag - p.lagReduction.Load() - max(lag, p.deltaLag.Load())
 	}
-	return maxLag - lag
+	return maxEssentialLag - lag
 }
 
 // getPeerDelay returns the part of the lag that is no shortage of cores.
@@ -134,10 +127,26 @@ func (p *pass) runInTurn(ctx context.Context, session *query.Session, state host
 	})
 }
 
-// IsShedding reports whether many passes are overdue for lack of cores, or one has recently skipped for that reason.
+// recordSkip sets the times of the latest skips, unless cores are idle.
+func (p *pass) recordSkip() {
+	now := time.Now().UnixNano()
+	if p.cluster.Scheduler().IsSaturated(schedule.LateDecisions) {
+		p.skippedAt.Store(now)
+	}
+	if p.isEssential() && p.cluster.Scheduler().IsSaturated(schedule.HotDecisions) {
+		p.essentialSkippedAt.Store(now)
+		p.shedAt.Store(now)
+	}
+}
+
+// IsShedding reports whether many essential passes are overdue for lack of cores, or one has recently skipped for that reason.
 func (p *Presolver) IsShedding() bool {
-	hasSkipped := time.Since(time.Unix(0, p.skippedAt.Load())) < handlerPause
-	return (hasSkipped || p.isBehind.Load()) && p.cluster.Scheduler().IsSaturated(schedule.LateDecisions)
+	hasSkipped := time.Since(time.Unix(0, p.essentialSkippedAt.Load())) < handlerPause
+	return (hasSkipped || p.isBehind.Load()) && p.cluster.Scheduler().IsSaturated(schedule.HotDecisions)
+}
+
+func (p *Presolver) areHandlersPaused() bool {
+	return p.hasShedWithin(handlerPause) || time.Since(time.Unix(0, p.skippedAt.Load())) < handlerPause
 }
 
 func (p *Presolver) hasShedWithin(duration time.Duration) bool {

@@ -14,12 +14,12 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-// occupyCores keeps a late task of priority waiting for every core, with the given lag, until the test ends.
-func occupyCores(t *testing.T, scheduler *schedule.Scheduler, priority schedule.Priority, lag time.Duration) {
+// occupyCores keeps a late task of priority waiting for every core, with the given lag, until ctx ends.
+func occupyCores(ctx context.Context, scheduler *schedule.Scheduler, priority schedule.Priority, lag time.Duration) {
 	for range 2 * scheduler.CoreCount() {
 		go func() {
-			for t.Context().Err() == nil {
-				_ = scheduler.Run(schedule.WithDueTime(t.Context(), time.Now().Add(-lag)), priority, func(ctx context.Context) error {
+			for ctx.Err() == nil {
+				_ = scheduler.Run(schedule.WithDueTime(ctx, time.Now().Add(-lag)), priority, func(ctx context.Context) error {
 					wait.Sleep(ctx, 10*time.Millisecond)
 					return nil
 				})
@@ -44,10 +44,10 @@ func checkOverloadedPasses(t *testing.T, lag time.Duration) {
 		resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
 		resources.Scheduler = schedule.New(2)
 		c.engine = w.NewEngine(t, c, query.Options{Resources: resources, Records: c})
-		occupyCores(t, resources.Scheduler, schedule.Decisions, lag)
+		occupyCores(t.Context(), resources.Scheduler, schedule.Decisions, lag)
 		p := New(c)
 		p.Handlers = []SlotHandler{func(context.Context, *query.Session, deployment.HostIndex, timeline.Slot) {
-			if p.hasShedWithin(handlerPause) {
+			if p.areHandlersPaused() {
 				t.Error("a handler runs while decisions are shed")
 			}
 		}}
@@ -70,26 +70,56 @@ func checkOverloadedPasses(t *testing.T, lag time.Duration) {
 		if slices.ContainsFunc(c.Hosts(), func(host string) bool { return !hasRecord(host, query.Deltas) }) {
 			t.Error("a host lacks its deltas")
 		}
-		if !hasRecord(hottest, query.Decisions) || hasRecord(coldest, query.Decisions) || !isShedding {
+		if !hasRecord(hottest, query.Decisions) || hasRecord(coldest, query.Decisions) || isShedding {
 			t.Errorf("the hottest host has decisions: %t; the coldest: %t; IsShedding: %t",
 				hasRecord(hottest, query.Decisions), hasRecord(coldest, query.Decisions), isShedding)
 		}
 	})
 }
 
-func TestLateDeltasResumeWithinTheCachedTimeAndTakeTheirDecisionsAlong(t *testing.T) {
+func TestOnlyTheLossOfEssentialWorkIsShedding(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		occupyCores(t.Context(), c.Scheduler(), schedule.Delta, time.Minute)
+		p := startPresolver(t, c)
+		c.sleepUntil(5 * time.Second)
+		if !p.IsShedding() {
+			t.Error("no delta gets a core, and IsShedding is false")
+		}
+	})
+}
+
+func TestSkippedDecisionsAreStoredAsSoonAsCoresAreIdle(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.isBackfilledElsewhere = true
+		ctx, endOverload := context.WithCancel(t.Context())
+		occupyCores(ctx, c.Scheduler(), schedule.Decisions, time.Hour)
+		p := startPresolver(t, c)
+		c.sleepUntil(captureLength)
+		endOverload()
+		c.sleepUntil(captureLength + time.Second)
+		for offset := 2 * time.Second; offset < 10*time.Second; offset += time.Duration(timeline.SlotLength) {
+			if count := c.countValidSlots(t, offset); count != len(c.Hosts()) || p.skippedCount.Load() == 0 {
+				t.Errorf("%d of %d hosts have the decisions at %s, after %d skipped tiles", count, len(c.Hosts()), offset, p.skippedCount.Load())
+			}
+		}
+	})
+}
+
+func TestLateDeltasResumeNearTheWatermarkAndTakeTheirDecisionsAlong(t *testing.T) {
 	t.Parallel()
 	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
 		c.sleepUntil(captureLength)
 		p := New(c)
 		p.latest.Store(p.newSnapshot(nil))
 		first := getFirstTile(timeline.SlotAt(c.captured.Start) + 1)
-		state := hostState{watermark: first.Range().Start + maxLag + 1}
+		state := hostState{watermark: first.Range().Start + maxEssentialLag + 1}
 		deltas, decisions := p.newPass(c.Hosts()[0], query.Deltas, state), p.newPass(c.Hosts()[0], query.Decisions, state)
 		decisions.deltas = deltas
 		deltas.moveTo(first)
 		decisions.moveTo(first)
-		decisions.peerDelay.Store(maxLag) // so its own lag does not end the slot
+		decisions.peerDelay.Store(maxEssentialLag) // so its own lag does not end the slot
 		deltas.advanceTile(t.Context(), state)
 		decisions.advanceTile(t.Context(), state)
 		resumed := getFirstTile(state.getFirstSlot())

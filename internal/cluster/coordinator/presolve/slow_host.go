@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
@@ -28,9 +27,13 @@ const (
 
 // deriveTimedTile derives tile in the task of ctx, and marks the host as slow if that takes long.
 func (p *pass) deriveTimedTile(ctx context.Context, session *query.Session, host deployment.HostIndex, tile timeline.Tile) error {
-	start, startBusyTime := time.Now(), schedule.GetBusyTime(ctx)
-	err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: tile, Column: p.column})
-	duration := schedule.GetBusyTime(ctx) - startBusyTime
+	start := time.Now()
+	duration, err := p.cost.measureTile(ctx, session, query.TileKey{Host: host, Tile: tile, Column: p.column})
+	if _, isPending := errors.AsType[*query.PendingError](err); isPending {
+		p.awaitedWeight.Add(int64(duration + attemptOverhead))
+	} else {
+		p.derivedWeight.Add(int64(duration + attemptOverhead))
+	}
 	if p.column == query.Deltas { // they mostly wait for the exchanges of other collectors
 		duration = time.Since(start)
 	}
@@ -44,7 +47,7 @@ func (p *pass) deriveTimedTile(ctx context.Context, session *query.Session, host
 // Under overload it starts none of a slot that the pass may yet leave, unless the host is hot.
 func (p *pass) startDueTiles(ctx context.Context, state hostState, running *sync.WaitGroup) {
 	next := p.getNextTile()
-	end := min(next+maxConcurrentTiles, timeline.Tile(p.slowUntil.Load()))
+	end := min(next+maxConcurrentTiles, timeline.Tile(p.slowUntil.Load()), timeline.Tile(p.endTile.Load()))
 	if p.isBehind.Load() && !p.isHot.Load() {
 		end = min(end, getFirstTile(timeline.SlotAt(next.Range().Start-1)+1))
 	}
@@ -57,17 +60,13 @@ func (p *pass) startDueTiles(ctx context.Context, state hostState, running *sync
 // deriveLaterTile derives tile once its inputs have arrived, unless the pass reaches it first. It leaves errors to the pass.
 func (p *pass) deriveLaterTile(ctx context.Context, state hostState, tile timeline.Tile) {
 	pprof.SetGoroutineLabels(pprof.WithLabels(ctx, pprof.Labels(workLabel, p.column.String())))
-	engine, err := p.cluster.FindEngine("", timeline.SlotAt(tile.Range().Start).Range().Start)
-	if err != nil {
-		return
-	}
-	host, isKnown := engine.Model().Deployment.FindHost(p.host)
-	if !isKnown {
+	engine, host := p.findHost(p.host, timeline.SlotAt(tile.Range().Start))
+	if engine == nil {
 		return
 	}
 	var needed *query.PendingError
 	for deadline := time.Now().Add(maxPeerLag); p.getNextTile() < tile && time.Now().Before(deadline); {
-		session := p.latest.Load().getSession(engine, columnSettings[p.column].priority, maxPeerLag)
+		session := p.latest.Load().getSession(engine, p.getPriority(), maxPeerLag)
 		if needed == nil || !session.IsAwaited(needed) {
 			needed, _ = errors.AsType[*query.PendingError](p.runInTurn(ctx, session, state, tile, func(ctx context.Context) error {
 				return p.deriveTimedTile(ctx, session, host, tile)

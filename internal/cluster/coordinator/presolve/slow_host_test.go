@@ -82,7 +82,7 @@ func TestDecisionsWaitForLateDeltas(t *testing.T) {
 func TestPassAbandonsAStartedSlotOnlyAtTheMaximumStartedLag(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
 		started := timeline.TileAt(c.captured.Start) + 1
-		limit := maxStartedLags[query.Decisions]
+		limit := maxEssentialLag + timeline.SlotLength
 		for _, lag := range []int64{limit, limit + 1} {
 			p := New(c)
 			p.latest.Store(p.newSnapshot(nil))

@@ -36,9 +36,9 @@ func (s *snapshot) getSession(engine *query.Engine, priority schedule.Priority, 
 }
 
 // getHandlerSession returns the session for the handlers of a live pass. They read few tiles of other hosts, which the owners
-// of those have in memory. Its priority applies only there, to a task for which the pass waits.
+// of those have in memory. Its priority applies only there, to a task for which the handler waits.
 func (s *snapshot) getHandlerSession(engine *query.Engine) *query.Session {
-	return s.loadSession(sessionKey{engine, schedule.LateDelta, 0, true})
+	return s.loadSession(sessionKey{engine, schedule.HotDecisions, 0, true})
 }
 
 func (s *snapshot) loadSession(key sessionKey) *query.Session {

@@ -1,7 +1,9 @@
 package presolve
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/schedule"
@@ -17,7 +19,7 @@ const tasksPerCore = 4
 // the time, and save a query nine tenths of its tiles. The decisions then parse each tile a second time.
 const maxUndeferredCount = 3
 
-// behindPause precedes each tile while the live passes are behind, and repeats while they shed work. Their priority is not enough: they also wait for other
+// behindPause precedes each tile while the essential passes are behind, and repeats while they shed work. Their priority is not enough: they also wait for other
 // collectors, so a collector that is short of processor time can still have idle cores in its scheduler.
 const behindPause = time.Second
 
@@ -40,6 +42,9 @@ func (v *visit) derivePlans(ctx context.Context, session *query.Session, plans [
 	if err := v.sweepHosts(ctx, session, together); err != nil {
 		return err
 	}
+	slices.SortStableFunc(alone, func(a, b *hostPlan) int {
+		return cmp.Compare(v.failureCounts.getCount(b.host), v.failureCounts.getCount(a.host))
+	})
 	return schedule.RunAll(ctx, len(alone), session.Engine().Scheduler().CoreCount(),
 		func(ctx context.Context, index int) error {
 			for tile := timeline.TileAt(v.span.Start); tile.Range().Start < v.span.End; tile++ {
@@ -52,7 +57,9 @@ func (v *visit) derivePlans(ctx context.Context, session *query.Session, plans [
 // sweepDeltas is sweepHosts that leaves the decisions to a later visit.
 func (v *visit) sweepDeltas(ctx context.Context, session *query.Session, plans []*hostPlan) error {
 	for _, plan := range plans {
-		clear(plan.isAbsent[query.Decisions][:])
+		for index := range slotsPerBlock {
+			plan.isAbsent[query.Decisions][index].Store(false)
+		}
 	}
 	v.isUnfinished.Store(true)
 	v.hasDeferred = true
@@ -60,27 +67,21 @@ func (v *visit) sweepDeltas(ctx context.Context, session *query.Session, plans [
 }
 
 // sweepHosts derives one tile of all plans after another. Decisions follow one tile behind, since they read the next
-// observation.
+// observation. No tile waits for the end of the previous one: the hottest host can take longer for it than all others together.
 func (v *visit) sweepHosts(ctx context.Context, session *query.Session, plans []*hostPlan) error {
 	if len(plans) == 0 {
 		return nil
 	}
 	defer v.pace.setPosition(NoPosition)
-	maxTaskCount := tasksPerCore * session.Engine().Scheduler().CoreCount()
-	for tile := timeline.TileAt(v.span.Start); tile <= timeline.TileAt(v.span.End); tile++ {
-		start := time.Now()
-		v.pace.setPosition(min(tile, timeline.TileAt(v.span.End-1)))
-		err := schedule.RunAll(ctx, len(plans), maxTaskCount, func(ctx context.Context, index int) error {
-			v.deriveTile(ctx, session, plans[index], tile, query.Deltas)
-			v.deriveTile(ctx, session, plans[index], tile-1, query.Decisions)
-			return v.checkCoverage(ctx)
-		})
-		if err != nil {
-			return err
-		}
-		v.pace.waitForPeers(ctx, time.Since(start))
-	}
-	return nil
+	first, last := timeline.TileAt(v.span.Start), timeline.TileAt(v.span.End-1)
+	maxTaskCount := min(tasksPerCore*session.Engine().Scheduler().CoreCount(), len(plans))
+	return schedule.RunAll(ctx, int(last-first+2)*len(plans), maxTaskCount, func(ctx context.Context, index int) error {
+		plan, tile := plans[index%len(plans)], first+timeline.Tile(index/len(plans))
+		v.pace.advancePosition(ctx, min(tile, last))
+		v.deriveTile(ctx, session, plan, tile, query.Deltas)
+		v.deriveTile(ctx, session, plan, tile-1, query.Decisions)
+		return v.checkCoverage(ctx)
+	})
 }
 
 // deriveTile derives tile if plan lacks its slot, and stores the slot after its last tile. An error removes the slot from
@@ -89,7 +90,7 @@ func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *ho
 	column query.Column) {
 	slot := timeline.SlotAt(tile.Range().Start)
 	index := slot - timeline.SlotAt(v.span.Start)
-	if index < 0 || index >= slotsPerBlock || !plan.isAbsent[column][index] {
+	if index < 0 || index >= slotsPerBlock || !plan.isAbsent[column][index].Load() {
 		return
 	}
 	v.hasDerived.Store(true)
@@ -103,10 +104,12 @@ func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *ho
 	}
 	switch {
 	case err != nil:
-		plan.isAbsent[column][index] = false
+		plan.isAbsent[column][index].Store(false)
 		if !v.reportDefect(session.Engine().Model().Deployment.Hosts[plan.host].Name, getFirstTile(slot), err) {
 			v.isUnfinished.Store(true)
 		}
+	case tile == getFirstTile(slot) && column == query.Deltas:
+		v.failureCounts.addCount(plan.host, countFailures(ctx, session, plan.host, tile))
 	case isLast && column == query.Decisions:
 		v.callHandlers(ctx, session, plan.host, slot)
 	}

@@ -50,11 +50,16 @@ func (v *visit) cutBeforeBacklog() {
 // hostPlan is the records that a visit derives for one host.
 type hostPlan struct {
 	host     deployment.HostIndex
-	isAbsent [query.ColumnCount][slotsPerBlock]bool
+	isAbsent [query.ColumnCount][slotsPerBlock]atomic.Bool
 }
 
 func (p *hostPlan) lacksColumn(column query.Column) bool {
-	return slices.Contains(p.isAbsent[column][:], true)
+	for index := range slotsPerBlock {
+		if p.isAbsent[column][index].Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // visitEngine derives the absent records of the slots to which engine applies.
@@ -144,7 +149,7 @@ func (v *visit) planHost(ctx context.Context, session *query.Session, plan *host
 				continue
 			}
 			for _, column := range absent {
-				plan.isAbsent[column][index] = true
+				plan.isAbsent[column][index].Store(true)
 			}
 		}
 	}
@@ -165,14 +170,10 @@ func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, h
 		return nil
 	}
 	for column := range query.ColumnCount {
-		hasSlot := func() bool {
-			found, _ := session.HasSlot(ctx, host, slot, column) // deriveTile returns the same error
-			return found
-		}
-		if !isUntrusted(trusted[column]) || hasSlot() {
+		if !isUntrusted(trusted[column]) {
 			continue
 		}
-		if !v.cluster.CopyRecord(ctx, name, slot, engine.GetVariant(column)) || !hasSlot() {
+		if found, _ := v.findSlot(ctx, session, host, slot, column); !found { // deriveTile returns the same error
 			absent = append(absent, column)
 		}
 	}
