@@ -22,12 +22,12 @@ const (
 )
 
 // pace keeps the sweeps of all collectors at about the same tile, so that an owner serves their exchanges from the
-// packets that it has parsed for itself. The positions travel with those exchanges. The zero value is ready for
+// packets that it has parsed for itself. The positions travel with those exchanges. It is safe for
 // concurrent use.
 type pace struct {
 	position atomic.Int64 // a timeline.Tile
 
-	stepMutex sync.Mutex // is held during advancePosition
+	stepLock  chan struct{} // holds a value during advancePosition; its capacity is 1
 	steppedAt time.Time
 
 	mutex sync.Mutex
@@ -43,8 +43,8 @@ func (p *pace) setPosition(tile timeline.Tile) { p.position.Store(int64(tile)) }
 
 // advancePosition returns once the sweep may derive tile.
 func (p *pace) advancePosition(ctx context.Context, tile timeline.Tile) {
-	p.stepMutex.Lock()
-	defer p.stepMutex.Unlock()
+	p.stepLock <- struct{}{}
+	defer func() { <-p.stepLock }()
 	position := timeline.Tile(p.position.Load())
 	if position != NoPosition && tile <= position {
 		return
