@@ -84,6 +84,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	if r.err != nil {
 		return nil, r.err
 	}
+	r.prefetchSlotCalls(tile)
 	changes := patch{possibleLoss: observation.PossibleLoss, lostInputs: observation.LostInputs, resets: observation.Resets, hasMoves: observation.HasMoves}
 	changes.deletions, changes.insertions = r.compareWithBase(observation.Events, tile, contextFlows)
 	summarized := o.summarizeObservation(&observation.Observation, decoded.openCalls)

@@ -15,7 +15,9 @@ func (r ExchangeRequest) GetPacketKey() Key {
 
 // IsSummary reports whether k is the key of a small result that searches read for SummaryLifetime after its tile. Without a stored
 // delta, computing it again parses packets.
-func (k Key) IsSummary() bool { return k.Stage == slotBlockStage || k.Stage == flowSummaryStage }
+func (k Key) IsSummary() bool {
+	return k.Stage == slotBlockStage || k.Stage == slotCallStage || k.Stage == flowSummaryStage
+}
 
 // SummaryLifetime is how far before their tile those searches usually start, in nanoseconds.
 const SummaryLifetime = flow.MaxBackoff + 2*timeline.SlotLength

@@ -3,6 +3,7 @@ package observe
 import (
 	"slices"
 	"sync"
+	"unsafe"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -15,13 +16,16 @@ import (
 type messages struct {
 	decode.Tap
 	unpairedEvents
-	hasMoves bool // see wire.Observation
+	callGroups []callGroup
+	hasMoves   bool // see wire.Observation
 	// getCallSeries returns the calls by series key. Only the search for the call of a late reply needs them.
 	getCallSeries func() map[callKey]*callSeries
 	shareEvents   sync.Once // see linkOrphans
 }
 
-func (m *messages) Size() int { return m.Tap.Size() + m.unpairedEvents.Size() }
+func (m *messages) Size() int {
+	return m.Tap.Size() + m.unpairedEvents.Size() + cap(m.callGroups)*int(unsafe.Sizeof(callGroup{}))
+}
 
 // maxRepairedLookbackTiles is how many tiles before its acknowledgement the missed original of a late TCP copy is recovered.
 const maxRepairedLookbackTiles = 4
@@ -66,6 +70,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		pairs := r.pairEvents(result.Events)
 		defer pairs.returnToPool()
 		result.unpairedEvents = newUnpairedEvents(result.Events, pairs)
+		result.callGroups = listCallGroups(result)
 		result.hasMoves = r.hasMoves(result.Events)
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, r.diagnoseRequirements(tile, result.Events, pairs.callIndexes))...)
 		return result

@@ -16,6 +16,7 @@
 //	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
 //	boundary     the holes in those that cross the start of the tile
 //	messages     decoded from the repaired packets, with the calls and replies of one tile paired
+//	slot calls   the ranges of the ids of their calls in one slot
 //	pairing      for every other reply, its call or the loss that explains its absence
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
@@ -64,6 +65,7 @@ const (
 	blockStage
 	repairStage
 	messageStage
+	slotCallStage
 	pairingStage
 	lossStage
 	observationStage

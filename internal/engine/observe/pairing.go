@@ -113,8 +113,15 @@ func (s *callSearch) findCall() callLink {
 		return callLink{call: call.ShareRef()}
 	}
 	isCut, firstTile := false, s.tile
-	for distance := 1; !isUnpaired && distance <= timeline.CountTiles(s.model.Parameters.MaxActivation); distance++ {
+	maxDistance := timeline.CountTiles(s.model.Parameters.MaxActivation)
+	for distance := 1; !isUnpaired && distance <= maxDistance; distance++ {
 		tile := s.tile - timeline.Tile(distance)
+		if distance > timeline.CountTiles(lostCallLookback) {
+			if count := s.skipSlot(tile, s.tile-timeline.Tile(maxDistance)); count > 0 {
+				distance, firstTile = distance+count-1, tile-timeline.Tile(count-1)
+				continue
+			}
+		}
 		earlier := s.readMessages(tile)
 		open := s.listOpenCalls(earlier)
 		firstTile = tile
@@ -213,7 +220,9 @@ func (s *callSearch) mayLieInDowntime(firstTile timeline.Tile) bool {
 // listOwnMissing returns the absent coverage of the host's capture within span.
 func (s *callSearch) listOwnMissing(span timeline.Range) (missing []timeline.Missing) {
 	for tile := timeline.TileAt(span.Start); !span.IsEmpty() && tile <= timeline.TileAt(span.End-1); tile++ {
-		missing = append(missing, s.selectOwnMissing(s.readPackets(tile).Missing, span)...)
+		if tile >= s.tile-slotTileCount || !s.readCachedSummary(tile).IsCovered() {
+			missing = append(missing, s.selectOwnMissing(s.readPackets(tile).Missing, span)...)
+		}
 	}
 	return missing
 }
@@ -515,7 +524,7 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 		if difference == 0 && call.ID.Flow == s.reply.ID.Flow.Reverse() {
 			s.latestUse, s.idUseCount = cmp.Or(s.latestUse, call), s.idUseCount+1
 		}
-		isInOrder := difference >= -min(maxIDDistance, int64(1)<<(bits-4))
+		isInOrder := s.isInOrder(difference)
 		if isInOrder {
 			s.lower = max(s.lower, call.Time)
 		}
@@ -531,6 +540,11 @@ func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
 		s.isPassed = true
 	}
 	return link, false
+}
+
+// isInOrder reports whether a call can closely precede that of the reply, given the difference of their ids, which is not positive.
+func (s *callSearch) isInOrder(difference int64) bool {
+	return difference >= -min(maxIDDistance, int64(1)<<(s.idBits-4))
 }
 
 // findLoss returns the latest hole in span on a flow that can have carried the call. Without one, it

@@ -72,8 +72,7 @@ func (l tileLoader) computeExchanges(requests []observe.ExchangeRequest, exchang
 		if exchanges[index] != nil {
 			continue
 		}
-		key := l.engine.convertStageKey(request.GetPacketKey())
-		if _, isParsed := l.engine.resources.selectCache(key).Get(key); !isParsed {
+		if !l.engine.isStageCached(request.GetPacketKey()) {
 			remaining = append(remaining, index)
 		} else if exchanges[index], err = l.engine.observer.ReadExchange(store, request); err != nil {
 			return err
@@ -86,9 +85,11 @@ func (l tileLoader) computeExchanges(requests []observe.ExchangeRequest, exchang
 	})
 }
 
-// convertStageKey returns the key under which Memoize caches the result of key.
-func (e *Engine) convertStageKey(key observe.Key) resultKey {
-	return resultKey{engineID: e.id, tile: key.Tile, host: key.Host, kind: stageResult, variant: int32(key.Stage), part: key.Part}
+// isStageCached reports whether Memoize has a result for key, which may be invalid.
+func (e *Engine) isStageCached(key observe.Key) bool {
+	stageKey := resultKey{engineID: e.id, tile: key.Tile, host: key.Host, kind: stageResult, variant: int32(key.Stage), part: key.Part}
+	_, found := e.resources.selectCache(stageKey).Get(stageKey)
+	return found
 }
 
 // exchangeGroup holds the exchanges that one host has fetched for one tile. A host asks each of its neighbours in each tile, and

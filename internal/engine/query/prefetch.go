@@ -73,3 +73,11 @@ func (l tileLoader) fetchUnclaimed(requests []observe.ExchangeRequest) (others [
 	l.fetchExchanges(claimed, make([]*flow.Packets, len(claimed)))
 	return others
 }
+
+// PrefetchSummary implements observe.Summarizer. A query derives no later tile that would use the summary.
+func (l tileLoader) PrefetchSummary(inputs []observe.Key, compute func(observe.Store)) {
+	if !l.Priority().IsQuery() && !slices.ContainsFunc(inputs, func(key observe.Key) bool { return !l.engine.isStageCached(key) }) {
+		l.recorder = nil // they are no inputs of the computation in progress
+		compute(l)
+	}
+}
