@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/search/index"
@@ -32,10 +33,10 @@ func (p modelPart) addSlowCalls(ctx context.Context, scan *index.Scan, tally *in
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, source := range sources {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer panics.Recover(&err)
 			var found *index.Tally
-			err := ctx.Err()
-			if err == nil {
+			if err = ctx.Err(); err == nil {
 				found, err = p.store.ScanSlowCalls(ctx, session, scan, source)
 			}
 			mutex.Lock()

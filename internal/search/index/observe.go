@@ -60,11 +60,17 @@ type entryBuilder struct {
 	runMissing   []timeline.Missing            // of the runs that were found for the current finding
 }
 
+func newEntryBuilder(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex) *entryBuilder {
+	return &entryBuilder{
+		ctx: ctx, rules: rules, observer: observer, host: host,
+		activities: map[streamKey]int{}, replyFlows: map[replyFlow]int{}, isIrregular: map[wire.Ref]bool{}, members: map[wire.Ref]runMember{},
+	}
+}
+
 // BuildEntry returns the findings that the tap of host captured in span, which is whole tiles of one slot. The caller
 // sets Provenance.
 func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}, isIrregular: map[wire.Ref]bool{},
-		members: map[wire.Ref]runMember{}, replyFlows: map[replyFlow]int{}}
+	b := newEntryBuilder(ctx, rules, observer, host)
 	nextTile := timeline.TileAt(span.End)
 	for tile := timeline.TileAt(span.Start); tile < nextTile; tile++ {
 		if err := b.addTile(tile); err != nil {
@@ -93,8 +99,8 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 // UpdateEntry returns the present result of BuildEntry, given an earlier one whose BaseMissing is still missing. It repeats
 // only the searches for the replies to previous.OpenCalls, and so reads few tiles. The caller sets UpdateProvenance.
 func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, previous *Entry) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous, isIrregular: map[wire.Ref]bool{},
-		members: map[wire.Ref]runMember{}}
+	b := newEntryBuilder(ctx, rules, observer, host)
+	b.entry = *previous
 	b.entry.Missing = slices.Clone(previous.BaseMissing)
 	b.entry.OpenCalls, b.entry.OpenDependencies = nil, nil
 	b.entry.CoverageDependencies = slices.Clone(previous.CoverageDependencies)
@@ -163,7 +169,7 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		if err != nil {
 			return err
 		}
-		tileMissing = append(slices.DeleteFunc(slices.Clone(solverMissing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() }), tileMissing...)
+		tileMissing = append(selectUnreadable(solverMissing), tileMissing...)
 	}
 	b.entry.Missing = append(b.entry.Missing, tileMissing...)
 	for _, missing := range tileMissing {
@@ -194,6 +200,10 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		b.addTapFinding(Finding{reset, Reset})
 	}
 	return nil
+}
+
+func selectUnreadable(missing []timeline.Missing) []timeline.Missing {
+	return slices.DeleteFunc(slices.Clone(missing), func(absent timeline.Missing) bool { return !absent.IsUnreadable() })
 }
 
 func (b *entryBuilder) addEvent(event *wire.Event) error {

@@ -28,20 +28,22 @@ func (r *Rules) measureLatency(event *wire.Event) int64 {
 	return event.Time - event.Call.Time
 }
 
-// ScanSlowCalls returns the tally of the calls of source that match scan, and whose replies took longer than scan.SlowerThan.
+// ScanSlowCalls returns the tally of the calls of source that match scan, and whose replies took longer than scan.SlowerThan. Its
+// Pending is the ranges that it has found unreadable, which the block may have read.
 func (s *Store) ScanSlowCalls(ctx context.Context, observer Observer, scan *Scan, source HostBlock) (*Tally, error) {
 	matcher, err := newMatcher(s.Model, scan.Filter)
 	if err != nil {
 		return nil, err
 	}
 	current := &scanner{Scan: scan, matcher: matcher, tally: s.NewTally(scan)}
-	b := &entryBuilder{ctx: ctx, rules: s.Rules, observer: observer, host: source.Host}
+	b := newEntryBuilder(ctx, s.Rules, observer, source.Host)
 	span := source.Block.Range().Intersect(scan.Span)
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
 		observation, err := observer.ReadObservation(ctx, source.Host, tile)
 		if err != nil {
 			return nil, err
 		}
+		b.runMissing = append(b.runMissing, observation.Missing...)
 		for index := range observation.Events {
 			reply := &observation.Events[index]
 			if s.measureLatency(reply) <= scan.SlowerThan || !span.Contains(reply.Time) {
@@ -58,6 +60,7 @@ func (s *Store) ScanSlowCalls(ctx context.Context, observer Observer, scan *Scan
 			}
 		}
 	}
+	current.tally.Pending = timeline.NormalizeMissing(selectUnreadable(b.takeRunMissing()))
 	return current.tally, nil
 }
 
@@ -73,6 +76,7 @@ func (b *entryBuilder) describeSlowCall(reply *wire.Event) (Finding, error) {
 	if err != nil {
 		return finding, err
 	}
+	b.runMissing = append(b.runMissing, observation.Missing...)
 	if index := infer.FindEventIndex(observation.Events, *reply.Call); index >= 0 {
 		finding.Type, finding.Fields = observation.Events[index].Type, observation.Events[index].Fields
 	}
