@@ -81,7 +81,8 @@ func (t indexContext) ensureBlock(ctx context.Context, request blockRequest) (st
 		ctx, cancel := context.WithTimeout(t.lifetime, rollupTimeout)
 		defer cancel()
 		dependencies, err := t.store.ReadDependencies(request.Block)
-		if err != nil || !t.hasCurrentVersion(dependencies) || t.newCoverageProbe(ctx).hasAnyChanged(dependencies.Missing) {
+		if err != nil || !t.hasCurrentVersion(dependencies) ||
+			t.newCoverageProbe(ctx).hasAnyChanged(dependencies.Missing) && !t.defersRollup(ctx, request.Block, dependencies) {
 			dependencies, err = t.buildBlock(ctx, request)
 		}
 		return storedBlock{request.Block, t.getSelf(), makeRelative(request.Block, slices.Clone(dependencies.Missing))}, err
@@ -95,6 +96,12 @@ func (t indexContext) ensureBlock(ctx context.Context, request blockRequest) (st
 	}
 }
 
+// slotEntries is one read of a rollup.
+type slotEntries struct {
+	slot    timeline.Slot
+	entries index.EntrySet
+}
+
 func (t indexContext) buildBlock(ctx context.Context, request blockRequest) (index.Dependencies, error) {
 	rollups := t.builders[t.class].rollups
 	deadline := time.Now().Add(request.Limits.Wait)
@@ -102,10 +109,6 @@ func (t indexContext) buildBlock(ctx context.Context, request blockRequest) (ind
 		return index.Dependencies{}, err
 	}
 	defer rollups.Release(1)
-	type slotEntries struct {
-		slot    timeline.Slot
-		entries index.EntrySet
-	}
 	var mutex sync.Mutex
 	var used []slotEntries
 	readEntries := func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
@@ -120,6 +123,9 @@ func (t indexContext) buildBlock(ctx context.Context, request blockRequest) (ind
 	content, err := index.Rollup(t.store.Rules, request.Block, index.RollupSource{ReadEntries: readEntries, IsConcurrent: t.IsPresolving})
 	if err != nil {
 		return index.Dependencies{}, err
+	}
+	if t.class.isBackground() {
+		t.recordRollup(request.Block, used)
 	}
 	content.CoverageVersion = t.getCoverageVersion(content.Reach)
 	isUnchanged := t.getSiteVersion() == siteVersion ||
@@ -150,10 +156,14 @@ func (t indexContext) buildBlock(ctx context.Context, request blockRequest) (ind
 // findBetterContent returns the dependencies of the stored block if content, being stale or partly unindexed, has nothing
 // that the block lacks. A build of another class or process may have stored it while content was rolled up.
 func (t indexContext) findBetterContent(ctx context.Context, content *index.Content) (stored index.Dependencies, isBetter bool) {
-	unindexed := map[string][]timeline.Range{}
+	// A preliminary entry adds to a block that lacks its slot for any other reason.
+	unindexed, absent := map[string][]timeline.Range{}, map[string][]timeline.Range{}
 	for _, missing := range content.Missing {
 		if missing.Reason == NotIndexed {
 			unindexed[missing.Host] = append(unindexed[missing.Host], missing.Range)
+			if missing.Detail != index.PreliminaryDetail {
+				absent[missing.Host] = append(absent[missing.Host], missing.Range)
+			}
 		}
 	}
 	isCurrent := t.hasCurrentVersion(content.Dependencies)
@@ -166,7 +176,11 @@ func (t indexContext) findBetterContent(ctx context.Context, content *index.Cont
 	}
 	probe := t.newCoverageProbe(ctx)
 	return stored, !isCurrent || !slices.ContainsFunc(stored.Missing, func(missing timeline.Missing) bool {
-		return len(timeline.SubtractRanges([]timeline.Range{missing.Range}, unindexed[missing.Host])) > 0 && probe.hasChanged(missing)
+		unimproved := absent[missing.Host]
+		if missing.Detail == index.PreliminaryDetail {
+			unimproved = unindexed[missing.Host]
+		}
+		return len(timeline.SubtractRanges([]timeline.Range{missing.Range}, unimproved)) > 0 && probe.hasChanged(missing)
 	})
 }
 

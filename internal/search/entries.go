@@ -18,6 +18,8 @@ const (
 	maxConcurrentFetches = 32
 	// maxLiveSolves is the number of entries without decisions, of one slot and collector, that a live search computes.
 	maxLiveSolves = 8
+	// maxLiveComputeTime is how much longer than its wait a read of class liveIndex computes entries.
+	maxLiveComputeTime = 2 * time.Second
 	// expiryReach is the distance from expired time within which each step of expiry outdates the entries of every host.
 	expiryReach  = 2 * timeline.SlotLength
 	expiryDetail = "the runs in this range may depend on time that has expired"
@@ -28,6 +30,12 @@ func (t indexContext) readEntries(ctx context.Context, request entriesRequest) (
 	entries := make(encodedEntries, len(request.Hosts))
 	deadline := time.Now().Add(request.Limits.Wait)
 	mayFetch := !isRecent(request.Slot.Range().End, entryDelay)
+	computeCtx := ctx
+	if t.class == liveIndex {
+		var cancel context.CancelFunc
+		computeCtx, cancel = context.WithTimeout(ctx, max(request.Limits.Wait, 0)+maxLiveComputeTime)
+		defer cancel()
+	}
 	for hosts := request.Hosts; ; mayFetch = false {
 		session, err := t.node.NewSession(ctx, t.store.Model)
 		if err != nil {
@@ -38,7 +46,7 @@ func (t indexContext) readEntries(ctx context.Context, request entriesRequest) (
 			indexContext: t, session: session, probe: t.newCoverageProbe(ctx), entries: entries, updatable: index.EntrySet{},
 			slot: request.Slot, span: request.Slot.Range().Intersect(request.Limits.Span), mayFetch: mayFetch,
 		}
-		hosts, err = attempt.addEntries(ctx, hosts)
+		hosts, err = attempt.addEntries(ctx, computeCtx, hosts)
 		if err != nil || len(hosts) == 0 || time.Until(deadline) < entryPollInterval || !wait.Sleep(ctx, entryPollInterval) {
 			return entries, err
 		}
@@ -62,8 +70,9 @@ type entryAttempt struct {
 	updatable index.EntrySet
 }
 
-// addEntries sets the entry of each of hosts. It returns the hosts whose entry is a placeholder that the presolver will replace.
-func (a *entryAttempt) addEntries(ctx context.Context, hosts []deployment.HostIndex) ([]deployment.HostIndex, error) {
+// addEntries sets the entry of each of hosts. It returns the hosts whose entry is a placeholder that the presolver will replace. What is
+// not computed when computeCtx ends, before ctx, stays not indexed.
+func (a *entryAttempt) addEntries(ctx, computeCtx context.Context, hosts []deployment.HostIndex) ([]deployment.HostIndex, error) {
 	stored, err := a.loadEntries(ctx, hosts)
 	if err != nil {
 		return nil, err
@@ -72,7 +81,7 @@ func (a *entryAttempt) addEntries(ctx context.Context, hosts []deployment.HostIn
 		data, isStored := stored[position], stored[position] != nil
 		isCurrent := a.addStoredEntry(host, data)
 		if !isCurrent && !a.span.IsEmpty() {
-			a.classifyHost(ctx, host, isStored)
+			a.classifyHost(computeCtx, host, isStored)
 		}
 	}
 	if a.class == historySearch || a.class == liveSearch && len(a.unsolved) <= maxLiveSolves {
@@ -80,16 +89,34 @@ func (a *entryAttempt) addEntries(ctx context.Context, hosts []deployment.HostIn
 	} else {
 		a.awaited = append(a.awaited, a.unsolved...)
 	}
+	if a.class.isBackground() { // the pass has left these slots
+		a.awaited = slices.DeleteFunc(a.awaited, func(host deployment.HostIndex) bool { return isPreliminary(a.entries[host], a.slot) })
+	}
 	computed := make([][]byte, len(a.computable))
-	err = schedule.RunAll(ctx, len(computed), 2*a.session.Engine().Scheduler().CoreCount(),
+	err = schedule.RunAll(computeCtx, len(computed), 2*a.session.Engine().Scheduler().CoreCount(),
 		func(ctx context.Context, position int) (err error) {
 			computed[position], err = a.supplyEntry(ctx, a.computable[position])
 			return err
 		})
 	for position, host := range a.computable {
-		a.entries[host] = computed[position]
+		if computed[position] != nil {
+			a.entries[host] = computed[position]
+		}
+	}
+	if computeCtx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	return a.awaited, err
+}
+
+func isPreliminary(data []byte, slot timeline.Slot) bool {
+	header, err := index.DecodeEntryHeader(data, slot)
+	return err == nil && header.IsPreliminary()
+}
+
+// isSaturated reports whether the live passes persistently wait for cores.
+func isSaturated(session *query.Session) bool {
+	return session.Engine().Scheduler().IsSaturated(schedule.LateDecisions)
 }
 
 // loadEntries returns the stored entry of each of hosts, or nil. A collector that is new or was down owns slots whose
@@ -145,9 +172,9 @@ func (a *entryAttempt) addStoredEntry(host deployment.HostIndex, data []byte) (i
 		return false
 	}
 	missing, isOutdated := markOutdated(header.Missing, a.probe.hasChanged)
-	if !isOutdated {
+	if slices.Equal(missing, header.Missing) {
 		a.entries[host] = data
-		return true
+		return !isOutdated
 	}
 	entry, err := a.store.DecodeEntry(data, a.slot)
 	if err != nil {
@@ -181,7 +208,7 @@ func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostInd
 	switch {
 	case isNearExpiry && isStored:
 		a.addExpired(ctx, host)
-	case a.IsPresolving && a.class == background && (a.isInBacklog(name) || a.session.Engine().Scheduler().IsSaturated(schedule.LateDecisions)):
+	case a.IsPresolving && a.class.isBackground() && (a.isInBacklog(name) || a.class == background && isSaturated(a.session)):
 		a.awaited = append(a.awaited, host)
 	case !a.IsPresolving || a.updatable[host] != nil || !a.probe.hasCapture(name, span):
 		a.computable = append(a.computable, host)
@@ -247,6 +274,24 @@ func (t indexContext) computeEntry(
 		t.Entries.Put(t.getEntryKey(host, slot), data)
 	}
 	return data, nil
+}
+
+// storePreliminaryEntry stores that of slot, unless the slot has an entry of the present captures.
+func (t indexContext) storePreliminaryEntry(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) error {
+	var entry *index.Entry
+	provenance, err := session.Derive(ctx, host, slot, func(ctx context.Context, source query.Derivation) (err error) {
+		entry, err = index.BuildPreliminaryEntry(ctx, t.store.Rules, source, host, slot.Range())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	entry.Provenance, entry.Reach = provenance.Encoded, provenance.Reach
+	data, _ := t.Entries.Get(t.getEntryKey(host, slot))
+	if header, err := index.DecodeEntryHeader(data, slot); err != nil || !hasCurrentProvenance(session.Engine(), header, slot) {
+		t.Entries.Put(t.getEntryKey(host, slot), index.EncodeEntry(entry, slot))
+	}
+	return nil
 }
 
 func (t indexContext) getEntryKey(host deployment.HostIndex, slot timeline.Slot) EntryKey {

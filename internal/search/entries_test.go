@@ -19,6 +19,7 @@ import (
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/search/index"
+	"kilntrace/internal/sim/scenario"
 )
 
 // memoryRecords is a query.RecordStore.
@@ -79,13 +80,18 @@ type presolvingFixture struct {
 	*Service
 	node     *changingNode
 	entries  *countedEntries
+	eager    *Service // has the whole index
 	expected *Result
 	block    index.Block
 }
 
 func newPresolvingFixture(t *testing.T) *presolvingFixture {
-	w, files, eager := openScenario(t, "full")
-	f := &presolvingFixture{expected: searchAllPages(t, eager, Request{}), entries: &countedEntries{memoryEntries: newMemoryEntries()}}
+	return newWorkloadFixture(t, getScenarioOptions("full"))
+}
+
+func newWorkloadFixture(t *testing.T, options scenario.Options) *presolvingFixture {
+	w, files, eager := openWorkload(t, options)
+	f := &presolvingFixture{eager: eager, expected: searchAllPages(t, eager, Request{}), entries: &countedEntries{memoryEntries: newMemoryEntries()}}
 	f.node = &changingNode{FileNode: new(*files)}
 	f.block = index.BlockAt(int64(f.expected.Start))
 	f.node.Engine = w.NewEngine(t, w.Captures, query.Options{History: f.node, Records: &memoryRecords{}})

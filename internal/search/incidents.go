@@ -82,6 +82,18 @@ func (s *Service) ListOpenIncidents(ctx context.Context) ([]incident.Incident, e
 	}
 	end := GetLiveEnd(time.Now()).UnixNano()
 	scan := &index.Scan{Span: timeline.Range{Start: end - openIncidentWindow, End: end}, BucketLength: openIncidentWindow, Limit: 2, ListsSymptoms: true}
+	builder, err := s.scanStoredBlocks(ctx, scan)
+	if err != nil {
+		return nil, err
+	}
+	groupCtx, cancel := extendDeadline(ctx, maxGroupingDelay)
+	defer cancel()
+	incidents, err := builder.groupIncidents(groupCtx, builder.buildResult(nil))
+	return slices.DeleteFunc(incidents, func(found incident.Incident) bool { return found.End != nil }), err
+}
+
+// scanStoredBlocks runs scan on the blocks that some collector holds.
+func (s *Service) scanStoredBlocks(ctx context.Context, scan *index.Scan) (*resultBuilder, error) {
 	extents, err := s.getExtents(ctx)
 	if err != nil {
 		return nil, err
@@ -94,10 +106,7 @@ func (s *Service) ListOpenIncidents(ctx context.Context) ([]incident.Incident, e
 		tally, scanned := part.gatherTally(ctx, partScan, part.locateBlocks(ctx, part.blocks))
 		builder.addPart(part, tally, scanned)
 	}
-	groupCtx, cancel := extendDeadline(ctx, maxGroupingDelay)
-	defer cancel()
-	incidents, err := builder.groupIncidents(groupCtx, builder.buildResult(nil))
-	return slices.DeleteFunc(incidents, func(found incident.Incident) bool { return found.End != nil }), err
+	return builder, nil
 }
 
 // workPart is the work of the site under one model.

@@ -61,7 +61,10 @@ type indexContext struct {
 // getPriority returns the priority at which t computes entries. Only a bounded amount may precede the passes: they
 // would skip tiles, which the next search would then have to solve.
 func (t indexContext) getPriority() schedule.Priority {
-	if t.class == background || t.class == historySearch && t.IsPresolving {
+	switch {
+	case t.class == liveIndex: // it solves no slot, and an entry costs a fraction of the decisions that it reads
+		return schedule.LateDecisions
+	case t.class == background || t.class == historySearch && t.IsPresolving:
 		return schedule.Backlog
 	}
 	return schedule.LargeQuery
@@ -118,7 +121,7 @@ func newPeerMethod[Request, Response any](
 		if variant := store.GetEntryVariant(); variant != received.EntryVariant {
 			return response, fmt.Errorf("the caller's search index has format variant %x, expected %x", received.EntryVariant, variant)
 		}
-		response, err = run(indexContext{s, store, min(received.Class, background)}, ctx, received.Request)
+		response, err = run(indexContext{s, store, min(received.Class, workClassCount-1)}, ctx, received.Request)
 		return response, cmp.Or(err, s.Cluster.CheckIsolation()) // the caller can read what this collector found unavailable
 	}
 	return peerMethod[Request, Response]{

@@ -27,14 +27,18 @@ func newBlockQueue() *blockQueue {
 	return &blockQueue{dueTimes: map[index.Block]time.Time{}, unindexed: map[index.Block]bool{}}
 }
 
-// scheduleBlock makes a block that has changed due after delay, in place of any other time.
+// scheduleBlock makes a block that has changed due after delay, in place of any other time. A live block is not postponed, since its
+// entries can keep arriving for minutes.
 func (q *blockQueue) scheduleBlock(block index.Block, delay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.dueTimes) >= maxQueuedBlocks {
 		return
 	}
-	q.dueTimes[block] = time.Now().Add(delay)
+	due := time.Now().Add(delay)
+	if earlier, isQueued := q.dueTimes[block]; !isQueued || due.Before(earlier) || !isLiveBlock(block) {
+		q.dueTimes[block] = due
+	}
 	if measureAge(block.Range().Start).Abs() < maxTrackedAge {
 		q.unindexed[block] = true
 	}
@@ -61,14 +65,14 @@ func (q *blockQueue) markIndexed(block index.Block) {
 	}
 }
 
-// takeLatestDue removes the latest block that is due, so that a backlog never delays live data.
-func (q *blockQueue) takeLatestDue() (latest index.Block, found bool) {
+// takeLatestDue removes the latest block that is due, and for which isLiveBlock gives isLive.
+func (q *blockQueue) takeLatestDue(isLive bool) (latest index.Block, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	latest = math.MinInt64
 	now := time.Now()
 	for block, due := range q.dueTimes {
-		if block > latest && !due.After(now) {
+		if block > latest && !due.After(now) && isLiveBlock(block) == isLive {
 			latest, found = block, true
 		}
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 // NotIndexed is the reason of a range whose block could not be built or scanned in time.
-const NotIndexed timeline.Reason = "not_indexed"
+const NotIndexed = index.NotIndexed
 
 // AllHosts is the host of a missing range that applies to every host.
 const AllHosts = "*"

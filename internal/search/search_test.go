@@ -20,8 +20,12 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
+func getScenarioOptions(name string) scenario.Options {
+	return scenario.Options{Scenario: name, HostCount: 8, HostRate: 1000, Seed: 4, ProfileMessages: 20_000}
+}
+
 func openScenario(t *testing.T, name string) (*workloadtest.Workload, *FileNode, *Service) {
-	return openWorkload(t, scenario.Options{Scenario: name, HostCount: 8, HostRate: 1000, Seed: 4, ProfileMessages: 20_000})
+	return openWorkload(t, getScenarioOptions(name))
 }
 
 func openWorkload(t *testing.T, options scenario.Options) (*workloadtest.Workload, *FileNode, *Service) {

@@ -126,7 +126,9 @@ func markOutdated(missing []timeline.Missing, hasChanged func(timeline.Missing) 
 			marked = slices.Clone(missing)
 			isOutdated = true
 		}
-		marked[position].Reason, marked[position].Detail = NotIndexed, ""
+		if absent.Reason != NotIndexed {
+			marked[position].Reason, marked[position].Detail = NotIndexed, ""
+		}
 	}
 	return marked, isOutdated
 }

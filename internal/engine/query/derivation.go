@@ -35,6 +35,16 @@ func (d Derivation) FindReply(_ context.Context, _ deployment.HostIndex, call *w
 	return d.reader.getLedger().FindReply(call)
 }
 
+// FindReplyWithoutWitness is FindReply from the connection of call alone. It solves no tile, and can differ for a reply that is lost.
+func (d Derivation) FindReplyWithoutWitness(call *wire.Event) (ledger.Lookup, error) {
+	return d.reader.getLedger().Fork(nil).FindReply(call)
+}
+
+// FindFinalBlock is that of infer.BlockLocator. It omits the absent coverage on which the result depends.
+func (d Derivation) FindFinalBlock(block wire.Block, tile timeline.Tile) (wire.Block, error) {
+	return d.reader.FindFinalBlock(block, tile)
+}
+
 // ListIrregularCalls is Session.ListIrregularCalls.
 func (d Derivation) ListIrregularCalls(_ context.Context, _ deployment.HostIndex, tile timeline.Tile) ([]wire.Ref, []timeline.Missing, error) {
 	return d.reader.listIrregularCalls(tile)

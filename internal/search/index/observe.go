@@ -71,13 +71,7 @@ func newEntryBuilder(ctx context.Context, rules *Rules, observer Observer, host 
 // sets Provenance.
 func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
 	b := newEntryBuilder(ctx, rules, observer, host)
-	nextTile := timeline.TileAt(span.End)
-	for tile := timeline.TileAt(span.Start); tile < nextTile; tile++ {
-		if err := b.addTile(tile); err != nil {
-			return nil, err
-		}
-	}
-	if err := b.pairLaterReplies(nextTile); err != nil {
+	if err := b.addTiles(span); err != nil {
 		return nil, err
 	}
 	for _, captured := range b.calls {
@@ -156,6 +150,17 @@ func (b *entryBuilder) findCall(open OpenCall) (*wire.Event, error) {
 		}
 	}
 	return nil, fmt.Errorf("host %d has no call with key %x at time %d", b.host, open.Key, open.Time)
+}
+
+// addTiles adds the events of span, and pairs its calls with their replies.
+func (b *entryBuilder) addTiles(span timeline.Range) error {
+	nextTile := timeline.TileAt(span.End)
+	for tile := timeline.TileAt(span.Start); tile < nextTile; tile++ {
+		if err := b.addTile(tile); err != nil {
+			return err
+		}
+	}
+	return b.pairLaterReplies(nextTile)
 }
 
 func (b *entryBuilder) addTile(tile timeline.Tile) error {

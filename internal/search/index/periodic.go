@@ -57,12 +57,19 @@ func (r *rollup) listStopped() []Finding {
 		addIfStopped(listCopies(lastRecords[activity.Last.Key], &activity.Last), hasRecurred(activities[:index+1], period))
 	}
 	// Skew shortens a silence between merged activities. It shows whole at the taps of the sender and of a receiver.
-	for _, sent := range r.listSentActivities() {
+	sentActivities := r.listSentActivities()
+	senders := map[uint64][]deployment.HostIndex{} // by stream
+	for _, sent := range sentActivities {
+		if hosts := senders[sent.getStream()]; !slices.Contains(hosts, sent.Last.Host) {
+			senders[sent.getStream()] = append(hosts, sent.Last.Host)
+		}
+	}
+	for _, sent := range sentActivities {
 		if !r.block.Range().Contains(sent.Last.Time) || r.continuesAtTap(&sent.Last) {
 			continue
 		}
 		copies := listCopies(lastRecords[sent.Last.Key], &sent.Last)
-		if len(copies) > 1 && !slices.ContainsFunc(copies, r.continuesAtTap) && !r.hasOtherSender(&sent.Last) {
+		if len(copies) > 1 && !slices.ContainsFunc(copies, r.continuesAtTap) && !r.hasOtherSender(&sent.Last, senders[sent.getStream()]) {
 			addIfStopped(copies, false)
 		}
 	}
@@ -105,14 +112,14 @@ func (r *rollup) continuesAtTap(last *Record) bool {
 	return r.histories[last.Host].findActivity(last, last.Time+1, last.Time+silence) != nil
 }
 
-// hasOtherSender reports whether another host may have continued the stream of last in time, as after a failover.
-func (r *rollup) hasOtherSender(last *Record) bool {
+// hasOtherSender reports whether another of senders may have continued the stream of last in time, as after a failover.
+func (r *rollup) hasOtherSender(last *Record, senders []deployment.HostIndex) bool {
 	silence := getSilence(r.rules.getExpectation(last.From, last.Type).period)
-	return slices.ContainsFunc(r.histories, func(history *hostHistory) bool {
-		if history == nil || history.host == last.Host {
+	return slices.ContainsFunc(senders, func(host deployment.HostIndex) bool {
+		if host == last.Host {
 			return false
 		}
-		activity := history.findActivity(last, last.Time-wire.MaxSkew, last.Time+silence+wire.MaxSkew)
+		activity := r.histories[host].findActivity(last, last.Time-wire.MaxSkew, last.Time+silence+wire.MaxSkew)
 		return activity != nil && activity.Last.Outbound
 	})
 }
