@@ -14,7 +14,7 @@ import (
 	"kilntrace/internal/engine/query"
 )
 
-// answerQueries answers one query after another, each with an empty cache.
+// answerQueries answers one query after another, each without cached tiles.
 func (s *site) answerQueries() {
 	engine, resources := s.newEngine()
 	if *hotCount >= 0 {
