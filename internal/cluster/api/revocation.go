@@ -26,6 +26,8 @@ type Revocation struct {
 	RevokedAt time.Time        `json:"revoked_at"`
 	Author    string           `json:"author"`
 	Note      string           `json:"note,omitempty"`
+	// WasUnused says that no running member had the certificate. An earlier release also accepted the revocation of one in use.
+	WasUnused bool `json:"was_unused,omitempty"`
 }
 
 // RevokeCertificate revokes a certificate for good. A repetition returns the first revocation.

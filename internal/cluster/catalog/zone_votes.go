@@ -120,11 +120,18 @@ func planZoneVotes(state *State, candidates, voters []api.Member, getDowntime fu
 	return best, found
 }
 
-// getVoteDowntime is Config.GetDowntime, except that a tiebreaker is not lost while another collector reaches it.
+// getVoteDowntime is Config.GetDowntime, except that a member is not lost while another collector reaches it, if its zone may decide
+// between two others: its vote would otherwise move to one side of a cut link.
 func (c *Catalog) getVoteDowntime(id string) time.Duration {
 	downtime := c.config.GetDowntime(id)
-	if slices.ContainsFunc(c.GetState().Tiebreakers, hasID(id)) && c.config.IsReachedIndirectly != nil && c.config.IsReachedIndirectly(id) {
-		return min(downtime, voterReplacementDelay)
+	if downtime <= voterReplacementDelay {
+		return downtime
+	}
+	state := c.GetState()
+	member, _ := state.FindMember(id)
+	isDeciding := member.IsTiebreaker || len(state.Tiebreakers) == 0 && member.Zone != "" && placement.CountZones(state.Roster.Members) >= 3
+	if isDeciding && c.config.IsReachedIndirectly != nil && c.config.IsReachedIndirectly(id) {
+		return voterReplacementDelay
 	}
 	return downtime
 }

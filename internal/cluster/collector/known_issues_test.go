@@ -2,7 +2,6 @@ package collector_test
 
 import (
 	"net/http"
-	"slices"
 	"testing"
 	"time"
 
@@ -53,17 +52,23 @@ func TestCollectorThatIsCutOffRefusesARevokedAgent(t *testing.T) {
 	})
 }
 
-// Only zone 0 has two collectors. The votes move only if the leader is among them, and so loses a voter of another zone.
-func TestCutBetweenTwoOfThreeZonesGivesNoZoneTheMajority(t *testing.T) {
+func TestHoldIsInBothCentresWhileTheTiebreakerIsLost(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
-		f := startFixture(t, 4, configureZones(3))
-		collectortest.WaitUntil(t, "each zone has a voter", func() bool { return slices.Equal(f.listVoterZones(2), []string{"0", "1", "2"}) })
-		f.Partition(slices.Concat(f.Machines[:1], f.Machines[3:4]), f.Machines[1:2])
-		time.Sleep(time.Minute)
-		zones := f.listVoterZones(2)
-		testutil.AllowFailure(t, "zone-majority", func(t testing.TB) {
-			if len(slices.Compact(slices.Clone(zones))) < 3 {
-				t.Errorf("the voters are in the zones %v, expected no zone with a majority", zones)
+		f := startCentres(t)
+		time.Sleep(5 * time.Second)
+		f.Stop(tiebreakerIndex)
+		collectortest.WaitUntil(t, "the tiebreaker has lost its vote", func() bool {
+			zones := f.listVoterZones(0)
+			return len(zones) == 3 && zones[0] != ""
+		})
+		time.Sleep(5 * time.Second)
+		majorityIndex := map[string]int{"0": 0, "1": 2}[f.listVoterZones(0)[1]]
+		f.Partition(f.Machines[:2], f.Machines[2:4])
+		time.Sleep(10 * time.Second)
+		f.addHold(majorityIndex, 0, 8)
+		testutil.ExpectFailure(t, "zone-majority", func(t testing.TB) {
+			if holds := f.Nodes[2-majorityIndex].GetCluster().GetState().Holds; len(holds) == 0 {
+				t.Error("the other centre lacks the acknowledged hold")
 			}
 		})
 	})

@@ -18,6 +18,7 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/cluster/memnet"
 )
@@ -163,10 +164,35 @@ func checkCollectorRevocation(t *testing.T, isRestarted bool) {
 		f.Restart(0)
 	}
 	f.WaitUntilReady()
+	stream, err := f.connectClient(0, "earlier").OpenStream(t.Context(), membership.CallsPath)
+	requireSuccess(t, err)
+	var isClosed atomic.Bool
+	go func() {
+		_, _ = io.Copy(io.Discard, stream) // it ends with the stream
+		isClosed.Store(true)
+	}()
+	defer stream.Close()
 	f.revokeCertificate("earlier")
 	time.Sleep(5 * time.Second)
-	for index, node := range f.Nodes {
-		if node == nil {
+	if !isClosed.Load() {
+		t.Error("the stream of the revoked certificate is open after 5 s")
+	}
+	if !isRestarted {
+		identities[2] = earlier
+		f.Restart(2)
+		time.Sleep(5 * time.Second)
+		if !f.Nodes[0].GetCluster().IsDown(f.Nodes[2].Self()) {
+			t.Error("the member that has returned with the revoked certificate is up, and so gets segments")
+		}
+		defer func() {
+			f.Stop(2)
+			identities[2] = later
+			f.Restart(2)
+			f.WaitUntilReady()
+		}()
+	}
+	for index := range f.Nodes {
+		if identities[index] == earlier {
 			continue
 		}
 		f.expectStatus(f.connectClient(index, "earlier"), api.HoldsPath, http.StatusForbidden)
@@ -268,4 +294,31 @@ func getLogSize(t *testing.T, directory string) int {
 	data, err := os.ReadFile(filepath.Join(directory, "catalog.log"))
 	requireSuccess(t, err)
 	return len(bytes.TrimRight(data, "\x00"))
+}
+
+func TestRevocationThatARecoveryHasDiscardedReturnsWithACollectorThatHasIt(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f, isRecovering := &accessFixture{t: t, loadIdentity: createCredentials(t, "host")}, false
+		f.Cluster = collectortest.Start(t, 3, collectortest.Options{Configure: func(_ int, config *collector.Config) {
+			if config.Identity = f.loadIdentity("collector"); isRecovering {
+				config.RecoverCatalog, config.Join = true, nil
+			}
+		}})
+		f.Stop(2)
+		f.revokeCertificate("agents/host")
+		time.Sleep(time.Second)
+		f.Stop(0, 1)
+		isRecovering = true
+		f.Restart(2)
+		isRecovering = false
+		f.Restart(0, 1)
+		f.WaitUntilReady()
+		time.Sleep(5 * time.Second)
+		f.Stop(0, 1, 2)
+		f.Restart(0, 1, 2)
+		f.WaitUntilReady()
+		for index := range f.Nodes {
+			f.expectStatus(f.connectClient(index, "agents/host"), api.RosterPath, http.StatusForbidden)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package collector_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,5 +122,21 @@ func TestRepairLeavesSpaceForIngest(t *testing.T) {
 		if _, err := f.tryUpload(epoch, makeSegments(t, epoch, endTile, endTile+8)); err != nil || f.Nodes[0].CountUnderReplicated() == 0 {
 			t.Errorf("an upload has the error %v, and %d partitions lack copies, expected some", err, f.Nodes[0].CountUnderReplicated())
 		}
+	})
+}
+
+// Only zone 0 has two collectors. One of them is the leader, and loses a voter of another zone.
+func TestCutBetweenTwoOfThreeZonesGivesNoZoneTheMajority(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 3, configureZones(3))
+		f.Add() // after the votes are spread, so that collector 0 stays the leader
+		f.WaitUntilReady()
+		f.Partition(slices.Concat(f.Machines[:1], f.Machines[3:4]), f.Machines[1:2])
+		time.Sleep(time.Minute)
+		if zones := f.listVoterZones(2); !slices.Equal(zones, []string{"0", "1", "2"}) {
+			t.Errorf("the voters are in the zones %v, expected one in each", zones)
+		}
+		f.Stop(1) // a zone that nobody reaches is still replaced
+		collectortest.WaitUntil(t, "the spare has a vote", func() bool { return slices.Equal(f.listVoterZones(2), []string{"0", "0", "2"}) })
 	})
 }

@@ -49,12 +49,15 @@ type Guard struct {
 	routes   sync.Map              // of route, by pattern
 
 	listPeerRevocations *rpc.Method[int, map[string]api.Revocation]
-	fetchedRevocations  atomic.Pointer[map[string]api.Revocation] // nil unless the local catalog has lagged
+	fetchedRevocations  atomic.Pointer[map[string]api.Revocation] // all that this process has seen; nil if none
 }
 
 // Open returns the guard of a member whose audit log is in directory. The caller must call Run.
 func Open(cluster *membership.Cluster, identity *credentials.Identity, directory string, registerer prometheus.Registerer) (*Guard, error) {
 	g := &Guard{cluster: cluster, identity: identity}
+	if identity != nil {
+		cluster.IsLockedOut = g.isLockedOut
+	}
 	if cluster.Self().IsTiebreaker {
 		return g, nil
 	}
@@ -69,6 +72,7 @@ func Open(cluster *membership.Cluster, identity *credentials.Identity, directory
 		return nil, input.ClassifySystemError("--data-dir", err)
 	}
 	g.recorder = newRecorder(log, failures)
+	g.addRevocations(cluster.GetState().Revocations)
 	g.listPeerRevocations = rpc.NewJSONMethod(cluster.Endpoint, "revocations", g.serveRevocations)
 	return g, nil
 }
@@ -112,14 +116,16 @@ func (g *Guard) Protect(pattern string, required credentials.Role, next http.Han
 		if err := cmp.Or(g.authorizeRequest(r, route), g.checkRestored(r, route)); err != nil {
 			return err
 		}
-		switch route.class {
-		case serviceRoute:
+		switch {
+		case required == credentials.Collector && r.Header.Get("Upgrade") != "":
+			g.serveStream(w, r, route, next)
+		case route.class == serviceRoute:
 			if required == credentials.Agent {
 				r = r.WithContext(r.Context()) // net/http reads the Body of the original
 				r.Body = guardedBody{r.Body, func() error { return g.authorizeRequest(r, route) }}
 			}
 			next.ServeHTTP(w, r)
-		case changeRoute:
+		case route.class == changeRoute:
 			return g.serveChange(w, r, route, next)
 		default:
 			g.serveRead(w, r, route, next)
@@ -162,7 +168,7 @@ func (g *Guard) authorizeRequest(r *http.Request, route route) error {
 	return nil
 }
 
-// checkRevocation never refuses the certificate of a running member, which may have been down during the revocation. The members learn
+// checkRevocation refuses the certificate of a running member only if isLockedOut. The members learn
 // each other's certificates from the heartbeats.
 func (g *Guard) checkRevocation(r *http.Request, holder credentials.Holder, route route) error {
 	revocations := g.getRevocations()
@@ -173,7 +179,7 @@ func (g *Guard) checkRevocation(r *http.Request, holder credentials.Holder, rout
 	if !isRevoked {
 		return nil
 	}
-	if holder.Role == credentials.Collector {
+	if holder.Role == credentials.Collector && !g.isLockedOut(revocation.Serial) {
 		if _, isInUse := g.findCertificateUser(revocation.Serial); isInUse || route.pattern == "GET "+membership.HeartbeatPath {
 			return nil
 		}

@@ -7,11 +7,13 @@ import (
 
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/hedge"
 )
 
 // A collector whose catalog lags, as after a disk error, still takes uploads, and stores them on peers that do not know the client's
 // certificate. It therefore reads the revocations of those peers. No revocation is ever removed, so a longer list is a later one.
+// A recovery can discard some, so a collector also keeps those that it has seen, and proposes them again.
 
 // getRevocations returns the latest known revocations, by serial number.
 func (g *Guard) getRevocations() map[string]api.Revocation {
@@ -30,13 +32,38 @@ func (g *Guard) serveRevocations(_ context.Context, knownCount int) (map[string]
 	return nil, nil
 }
 
+// addRevocations adds to fetchedRevocations. Only Open and fetchRevocations call it.
+func (g *Guard) addRevocations(added map[string]api.Revocation) {
+	var known map[string]api.Revocation
+	if fetched := g.fetchedRevocations.Load(); fetched != nil {
+		known = *fetched
+	}
+	for serial := range added {
+		if _, isKnown := known[serial]; !isKnown {
+			merged := maps.Clone(added)
+			maps.Copy(merged, known)
+			g.fetchedRevocations.Store(&merged)
+			return
+		}
+	}
+}
+
+// proposeDiscarded proposes the known revocations that the catalog lacks. After an error, the next call tries again.
+func (g *Guard) proposeDiscarded(ctx context.Context) {
+	for serial, revocation := range g.getRevocations() {
+		if _, isListed := g.cluster.GetState().Revocations[serial]; isListed {
+			continue
+		} else if _, err := g.cluster.ProposeCommand(ctx, catalog.Command{Revoke: &revocation}); err != nil {
+			return
+		}
+	}
+}
+
 // fetchRevocations asks the peers for their revocations whenever the local catalog is not known to be recent, until ctx ends.
 func (g *Guard) fetchRevocations(ctx context.Context) {
 	for wait.SleepUntilTick(ctx, revocationCheckInterval) {
-		if g.cluster.IsConfirmedWithin(maxCatalogAge) {
-			if fetched := g.fetchedRevocations.Load(); fetched != nil && len(*fetched) <= len(g.cluster.GetState().Revocations) {
-				g.fetchedRevocations.Store(nil)
-			}
+		if g.addRevocations(g.cluster.GetState().Revocations); g.cluster.IsConfirmedWithin(maxCatalogAge) {
+			g.proposeDiscarded(ctx)
 			continue
 		}
 		peers := slices.DeleteFunc(slices.Clone(g.cluster.GetState().Roster.Members), func(member api.Member) bool {
@@ -48,9 +75,8 @@ func (g *Guard) fetchRevocations(ctx context.Context) {
 			defer cancel()
 			return g.listPeerRevocations.Call(ctx, peer, knownCount)
 		}) {
-			if result.Err == nil && len(result.Value) > 0 {
-				maps.Copy(result.Value, g.getRevocations())
-				g.fetchedRevocations.Store(&result.Value)
+			if result.Err == nil {
+				g.addRevocations(result.Value)
 			}
 		}
 	}

@@ -67,7 +67,7 @@ func (g *Guard) parseRequest(request api.RevocationRequest) (revocation api.Revo
 		return revocation, input.Errorf("the certificate of the collectors cannot be revoked while %s uses it; delete collector.pem, "+
 			"run `kilntrace init`, and restart each collector with the new file", user.Address)
 	}
-	revocation.Note = request.Note
+	revocation.Note, revocation.WasUnused = request.Note, true
 	return revocation, nil
 }
 
@@ -77,6 +77,12 @@ func (g *Guard) findCertificateUser(serial string) (api.Member, bool) {
 		return g.cluster.Self(), true
 	}
 	return g.cluster.FindCertificateUser(serial)
+}
+
+// isLockedOut reports whether the certificate with the given serial number is revoked even for a member that returns with it. A cluster
+// that was restored with a revoked certificate keeps working until that is replaced.
+func (g *Guard) isLockedOut(serial string) bool {
+	return g.getRevocations()[serial].WasUnused && serial != g.identity.GetSerial()
 }
 
 // ListRevocations answers a GET of api.RevocationsPath.

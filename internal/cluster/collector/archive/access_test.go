@@ -14,34 +14,50 @@ import (
 	"kilntrace/internal/cluster/credentials"
 )
 
+// accessFixture is a fixture with credentials.
+type accessFixture struct {
+	*fixture
+	directory string // of the credentials
+}
+
+func startAccessFixture(t *testing.T) accessFixture {
+	f := accessFixture{&fixture{t: t, bucket: newMemoryBucket()}, t.TempDir()}
+	_, err := credentials.Initialize(f.directory, credentials.Request{AgentHosts: []string{"host"}})
+	testutil.NoError(t, err)
+	return f.startSuccessor()
+}
+
+// startSuccessor starts a cluster with the bucket and the credentials of f.
+func (f accessFixture) startSuccessor() accessFixture {
+	return accessFixture{startFixture(f.t, f.bucket, func(config *collector.Config) { config.Identity = f.loadIdentity("collector") }), f.directory}
+}
+
+func (f accessFixture) loadIdentity(name string) *credentials.Identity {
+	identity, err := credentials.Load(filepath.Join(f.directory, name+".pem"))
+	testutil.NoError(f.t, err)
+	return identity
+}
+
+func (f accessFixture) connectClient(index int, name string) *api.Client {
+	client, err := api.NewClient(f.Addresses[index], f.loadIdentity(name))
+	testutil.NoError(f.t, err)
+	client.SetNetwork(f.User)
+	f.t.Cleanup(client.Close)
+	return client
+}
+
 func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
-		directory := t.TempDir()
-		_, err := credentials.Initialize(directory, credentials.Request{AgentHosts: []string{"host"}})
-		testutil.NoError(t, err)
-		loadIdentity := func(name string) *credentials.Identity {
-			identity, err := credentials.Load(filepath.Join(directory, name+".pem"))
-			testutil.NoError(t, err)
-			return identity
-		}
-		connectClient := func(f *fixture, index int, name string) *api.Client {
-			client, err := api.NewClient(f.Addresses[index], loadIdentity(name))
-			testutil.NoError(t, err)
-			client.SetNetwork(f.User)
-			t.Cleanup(client.Close)
-			return client
-		}
-		checkReader := func(f *fixture, expected int) {
+		checkReader := func(f accessFixture, expected int) {
 			t.Helper()
 			for index := range f.Nodes {
-				if _, err := connectClient(f, index, "reader").ListHolds(t.Context()); api.GetStatusCode(err) != expected {
+				if _, err := f.connectClient(index, "reader").ListHolds(t.Context()); api.GetStatusCode(err) != expected {
 					t.Errorf("collector %d returns %v for the revoked reader, expected status %d", index, err, expected)
 				}
 			}
 		}
-		configure := func(config *collector.Config) { config.Identity = loadIdentity("collector") }
-		first := startFixture(t, newMemoryBucket(), configure)
-		_, err = connectClient(first, 1, "admin").RevokeCertificate(t.Context(), api.RevocationRequest{Serial: loadIdentity("reader").GetSerial()})
+		first := startAccessFixture(t)
+		_, err := first.connectClient(1, "admin").RevokeCertificate(t.Context(), api.RevocationRequest{Serial: first.loadIdentity("reader").GetSerial()})
 		testutil.NoError(t, err)
 		time.Sleep(3 * time.Second)
 		first.bucket.damageObjects("audit/", damages["corrupt index"]) // the leader writes them again
@@ -49,27 +65,27 @@ func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 		first.Stop(0, 1, 2)
 
 		first.bucket.failRequests(errOutage)
-		second := startFixture(t, first.bucket, configure)
+		second := first.startSuccessor()
 		time.Sleep(time.Minute)
 		checkReader(second, http.StatusServiceUnavailable)
-		if _, err := connectClient(second, 0, "agents/host").GetRoster(t.Context()); api.GetStatusCode(err) != http.StatusServiceUnavailable {
+		if _, err := second.connectClient(0, "agents/host").GetRoster(t.Context()); api.GetStatusCode(err) != http.StatusServiceUnavailable {
 			t.Errorf("an agent, which may be revoked, gets %v, expected status 503", err)
 		}
 		first.bucket.setFaults(bucketFaults{failingDirectory: "audit"}) // which must withhold no other part of the restore
 		time.Sleep(3 * time.Second)
 		checkReader(second, http.StatusForbidden)
-		_, err = connectClient(second, 0, "admin").ListHolds(t.Context())
+		_, err = second.connectClient(0, "admin").ListHolds(t.Context())
 		testutil.NoError(t, err)
 		first.bucket.failKeys(func(key string) bool { return strings.HasPrefix(key, "audit/") })
 		time.Sleep(3 * time.Second)
-		summary, err := connectClient(second, 2, "admin").ReadAuditLog(t.Context(), api.AuditFilter{}, func(api.AuditRecord) error { return nil })
+		summary, err := second.connectClient(2, "admin").ReadAuditLog(t.Context(), api.AuditFilter{}, func(api.AuditRecord) error { return nil })
 		if err != nil || !summary.LacksArchived {
 			t.Errorf("summary %+v (%v), expected LacksArchived", summary, err)
 		}
 		first.bucket.setFaults(bucketFaults{})
 		time.Sleep(3 * time.Second)
 		recordCount := 0
-		_, err = connectClient(second, 2, "admin").ReadAuditLog(t.Context(), api.AuditFilter{Action: api.ActionRevoke}, func(api.AuditRecord) error {
+		_, err = second.connectClient(2, "admin").ReadAuditLog(t.Context(), api.AuditFilter{Action: api.ActionRevoke}, func(api.AuditRecord) error {
 			recordCount++
 			return nil
 		})

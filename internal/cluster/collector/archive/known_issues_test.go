@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
 )
 
 // The test cluster runs on after its original is lost.
@@ -54,6 +57,30 @@ func TestSuccessorDeletesTheExpiredObjectsOfALostCluster(t *testing.T) {
 		testutil.ExpectFailure(first.t, "archive", func(t testing.TB) {
 			if count := len(first.bucket.getObjects("segments/")); count > 0 {
 				t.Errorf("%d objects remain after twice the archive's retention, expected none", count)
+			}
+		})
+	})
+}
+
+// Only the backup has the revocation, since the disks of the other collectors are lost.
+func TestRecoveredClusterRefusesARevokedAgentDuringAnOutage(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startAccessFixture(t)
+		f.Stop(0)
+		_, err := f.connectClient(1, "admin").RevokeCertificate(t.Context(), api.RevocationRequest{Serial: f.loadIdentity("agents/host").GetSerial()})
+		testutil.NoError(t, err)
+		time.Sleep(time.Second)
+		f.Stop(1, 2)
+		f.bucket.failRequests(errOutage)
+		f.configure = func(config *collector.Config) {
+			config.Identity, config.RecoverCatalog, config.Join = f.loadIdentity("collector"), true, nil
+		}
+		f.Restart(0)
+		time.Sleep(time.Minute)
+		_, err = f.connectClient(0, "agents/host").GetRoster(t.Context())
+		testutil.ExpectFailure(t, "restore-outage", func(t testing.TB) {
+			if err == nil {
+				t.Error("the recovered cluster serves the revoked agent")
 			}
 		})
 	})

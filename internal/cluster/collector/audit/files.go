@@ -2,12 +2,14 @@
 //
 // The log of a cluster is a set of append-only files with one api.AuditRecord a line, in ascending order of time. Only the process
 // that created a file appends records to it, so any two copies are prefixes of one another, and the longer one is the later.
-// Every collector copies what it lacks from the others, and deletes the files with the oldest ends above a size limit.
+// Every collector copies what it lacks from the others, and deletes the files with the oldest ends above a size limit. Changes have their own
+// files, and each recordKind may keep half of that limit, so that no reader can displace the record of a change.
 package audit
 
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +21,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +45,42 @@ const (
 
 var namePattern = regexp.MustCompile(`^\d{8}T\d{6}\.\d{9}Z-[A-Z2-7]{8}\.jsonl$`)
 
+// recordKind separates the files of changes from the others.
+type recordKind int
+
+const (
+	otherKind recordKind = iota // also of the files of earlier releases, which have all records
+	changeKind
+	recordKindCount
+)
+
+// changeMark starts the suffix of the name of a file of changeKind.
+const changeMark = "EDIT"
+
+func classifyRecord(record api.AuditRecord) recordKind {
+	isRead := slices.Contains([]api.AuditAction{api.ActionQuery, api.ActionExport, api.ActionReadPackets, api.ActionReadAudit}, record.Action)
+	if isRead || record.Outcome == api.OutcomeDenied {
+		return otherKind
+	}
+	return changeKind
+}
+
+func classifyFile(name string) recordKind {
+	if strings.Contains(name, "-"+changeMark) {
+		return changeKind
+	}
+	return otherKind
+}
+
+// generateName returns the name of a new file whose first record has the time start.
+func generateName(kind recordKind, start int64) string {
+	suffix := rand.Text()
+	if kind == changeKind {
+		suffix = changeMark + suffix
+	}
+	return time.Unix(0, start).UTC().Format(nameTimeLayout) + "-" + suffix[:8] + ".jsonl"
+}
+
 // fileInfo describes the durable prefix of a file, which consists of whole lines.
 type fileInfo struct {
 	Name string `json:"name"`
@@ -62,10 +101,10 @@ type fileSet struct {
 	// unusedSize is maxSize less the size at the last deleteExpired.
 	unusedSize atomic.Int64
 
-	mutex      sync.Mutex
-	byName     map[string]fileInfo
-	activeName string // of the file to which this process appends records; it is never deleted
-	expiredEnd int64
+	mutex       sync.Mutex
+	byName      map[string]fileInfo
+	activeNames [recordKindCount]string // of the files to which this process appends records; they are never deleted
+	expiredEnds [recordKindCount]int64
 }
 
 // openFileSet lowers maxSize to a share of a small disk, but not below the size of the existing files.
@@ -147,7 +186,7 @@ func (s *fileSet) getSize(name string) int64 {
 func (s *fileSet) setActive(name string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.activeName = name
+	s.activeNames[classifyFile(name)] = name
 }
 
 // appendLines durably appends data, whose last record has the time end, to the file name. It creates an absent file.
@@ -214,44 +253,60 @@ func sumSizes(files []fileInfo) (size int64) {
 	return size
 }
 
-// listExpirable returns the files other than the active one, in ascending order of End, and the size of the log.
-func (s *fileSet) listExpirable() (files []fileInfo, size int64) {
+// listExpirable returns, by recordKind, the files other than the active one in ascending order of End, and the size of all.
+func (s *fileSet) listExpirable() (files [recordKindCount][]fileInfo, sizes [recordKindCount]int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	files = slices.SortedFunc(maps.Values(s.byName), func(a, b fileInfo) int { return cmp.Compare(a.End, b.End) })
-	size = sumSizes(files)
-	return slices.DeleteFunc(files, func(file fileInfo) bool { return file.Name == s.activeName }), size
+	for _, file := range slices.SortedFunc(maps.Values(s.byName), func(a, b fileInfo) int { return cmp.Compare(a.End, b.End) }) {
+		kind := classifyFile(file.Name)
+		if sizes[kind] += sumSizes([]fileInfo{file}); file.Name != s.activeNames[kind] {
+			files[kind] = append(files[kind], file)
+		}
+	}
+	return files, sizes
 }
 
 // getHorizon returns a time that follows every deleted record, or 0 if the log is too small to have lost any.
-func (s *fileSet) getHorizon() int64 {
-	files, size := s.listExpirable()
-	if len(files) == 0 || size < s.maxSize-2*s.getMaxFileSize() {
-		return 0
+func (s *fileSet) getHorizon() (horizon int64) {
+	files, sizes := s.listExpirable()
+	margin := 2 * max(s.getMaxFileSize(), tailSize)
+	for kind := range recordKindCount {
+		if len(files[kind]) > 0 && sizes[otherKind]+sizes[changeKind] >= s.maxSize-margin && sizes[kind] >= s.maxSize/2-margin {
+			horizon = max(horizon, files[kind][0].End)
+		}
 	}
-	return files[0].End
+	return horizon
 }
 
-// getExpiredEnd returns the latest End of a file that this process has deleted. A copy of such a file would be deleted again.
-func (s *fileSet) getExpiredEnd() int64 {
+// isExpired reports whether a file with the given name and End would be deleted again, since this process has deleted a later one.
+func (s *fileSet) isExpired(name string, end int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.expiredEnd
+	return end <= s.expiredEnds[classifyFile(name)]
 }
 
-// deleteExpired deletes files until the log is within its size limit, and returns them. It must not run during a replication.
+// deleteExpired deletes files of the larger recordKind until the log is within its size limit, and returns them. It must not run during
+// a replication.
 func (s *fileSet) deleteExpired() (deleted []fileInfo, err error) {
-	files, size := s.listExpirable()
-	s.unusedSize.Store(max(0, s.maxSize-size))
-	for ; size > s.maxSize && len(files) > 0; files = files[1:] {
-		if err := s.directory.Remove(files[0].Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	files, sizes := s.listExpirable()
+	s.unusedSize.Store(max(0, s.maxSize-sizes[otherKind]-sizes[changeKind]))
+	for sizes[otherKind]+sizes[changeKind] > s.maxSize {
+		kind := otherKind
+		if sizes[changeKind] > sizes[otherKind] {
+			kind = changeKind
+		}
+		if len(files[kind]) == 0 {
+			break
+		}
+		oldest := files[kind][0]
+		if err := s.directory.Remove(oldest.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return deleted, err
 		}
 		s.mutex.Lock()
-		delete(s.byName, files[0].Name)
-		s.expiredEnd = max(s.expiredEnd, files[0].End)
+		delete(s.byName, oldest.Name)
+		s.expiredEnds[kind] = max(s.expiredEnds[kind], oldest.End)
 		s.mutex.Unlock()
-		deleted, size = append(deleted, files[0]), size-sumSizes(files[:1])
+		deleted, sizes[kind], files[kind] = append(deleted, oldest), sizes[kind]-sumSizes(files[kind][:1]), files[kind][1:]
 	}
 	return deleted, nil
 }

@@ -15,6 +15,7 @@ import (
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
 )
 
 func openWriter(t testing.TB, directory string, maxSize int64) *writer {
@@ -51,12 +52,13 @@ func TestRecoveryKeepsEveryWholeRecordOfATruncatedFile(t *testing.T) {
 	writeRecords(t, original, "", "a")
 	writeRecords(t, original, strings.Repeat("x", tailSize), "b")
 	writeRecords(t, original, "line\nbreak", "c")
-	data, err := original.files.readLines(original.activeName, 0)
+	name := original.files.listFiles()[0].Name
+	data, err := original.files.readLines(name, 0)
 	testutil.NoError(t, err)
 	for length := len(data); length >= 0; length -= 97 {
 		directory := t.TempDir()
 		// After a power loss, a file can end in zeros.
-		testutil.NoError(t, os.WriteFile(filepath.Join(directory, original.activeName), slices.Concat(data[:length], make([]byte, length%3*100)), 0o600))
+		testutil.NoError(t, os.WriteFile(filepath.Join(directory, name), slices.Concat(data[:length], make([]byte, length%3*100)), 0o600))
 		recovered := openWriter(t, directory, MaxSize)
 		writeRecords(t, recovered, "", "d")
 		expected := append([]string{"a", "b", "c"}[:strings.Count(string(data[:length]), "\n")], "d")
@@ -74,7 +76,7 @@ func TestScanMergesOverlappingFilesAndReportsDamage(t *testing.T) {
 	writeRecords(t, second, "", "b", "a") // the copy of a hedged write
 	writeRecords(t, first, "", "c")
 	writeRecords(t, second, "", "d")
-	path := filepath.Join(directory, first.activeName)
+	path := filepath.Join(directory, first.files.listFiles()[0].Name)
 	data, err := os.ReadFile(path)
 	testutil.NoError(t, err)
 	testutil.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(data), "damaged", "\x00amaged", 1)), 0o600))
@@ -118,5 +120,33 @@ func BenchmarkWriteRecord(b *testing.B) {
 	w := openWriter(b, b.TempDir(), MaxSize)
 	for number := 0; b.Loop(); number++ {
 		writeRecords(b, w, strings.Repeat("x", 200), strconv.Itoa(number))
+	}
+}
+
+func TestQueriesOfAReaderDeleteNoRecordOfAnAdministrator(t *testing.T) {
+	t.Parallel()
+	const maxSize, bodySize = 256 << 10, 2000
+	change := api.AuditRecord{Name: "admin", Role: credentials.Admin, Action: api.ActionRevoke}
+	denial := api.AuditRecord{Name: "reader", Role: credentials.Reader, Action: api.ActionRevoke, Outcome: api.OutcomeDenied}
+	query := api.AuditRecord{Name: "reader", Role: credentials.Reader, Action: api.ActionQuery}
+	for name, test := range map[string]struct{ kept, repeated api.AuditRecord }{"queries": {change, query}, "denials": {change, denial}, "changes": {query, change}} {
+		w := openWriter(t, t.TempDir(), maxSize)
+		// The body fills a file, so that the next record of its kind starts another.
+		test.kept.Body, test.repeated.Body = strings.Repeat("x", bodySize), strings.Repeat("x", bodySize)
+		for _, test.kept.RequestID = range []string{"first", "second"} {
+			testutil.NoError(t, w.writeRecord(t.Context(), test.kept))
+		}
+		for number := range maxSize / bodySize {
+			test.repeated.RequestID = strconv.Itoa(number)
+			testutil.NoError(t, w.writeRecord(t.Context(), test.repeated))
+		}
+		deleted, err := w.files.deleteExpired()
+		testutil.NoError(t, err)
+		ids, summary := scanIDs(t, w.files, 0)
+		if !slices.Contains(ids, "first") || sumSizes(w.files.listFiles()) > maxSize {
+			t.Errorf("%s: the log has %d records, and lacks the first or exceeds its limit", name, len(ids))
+		} else if last := deleted[len(deleted)-1]; int64(summary.ExpiredBefore) <= last.End {
+			t.Errorf("%s: the horizon %d does not follow the deleted file %+v", name, summary.ExpiredBefore, last)
+		}
 	}
 }

@@ -115,10 +115,9 @@ func (l *Log) replicateFiles(ctx context.Context) (failedAddresses []string) {
 func (l *Log) copyFiles(ctx context.Context, peer api.Member, files []fileInfo) error {
 	l.copyMutex.Lock()
 	defer l.copyMutex.Unlock()
-	expiredEnd := l.files.getExpiredEnd()
 	for _, file := range slices.Backward(files) {
 		offset := l.files.getSize(file.Name)
-		if file.Size <= offset || file.End <= expiredEnd || !namePattern.MatchString(file.Name) {
+		if file.Size <= offset || l.files.isExpired(file.Name, file.End) || !namePattern.MatchString(file.Name) {
 			continue
 		}
 		limited, cancel := l.cluster.BindToPeer(ctx, peer, fetchTimeout)

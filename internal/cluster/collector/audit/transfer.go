@@ -65,7 +65,7 @@ func (l *Log) RestoreFile(name string, data []byte) error {
 	defer l.copyMutex.Unlock()
 	length, end := findLastRecord(data)
 	offset := l.files.getSize(name)
-	if int64(length) <= offset || end <= l.files.getExpiredEnd() || !namePattern.MatchString(name) {
+	if int64(length) <= offset || l.files.isExpired(name, end) || !namePattern.MatchString(name) {
 		return nil
 	}
 	defer l.deleteExpired()

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,9 +15,9 @@ import (
 // maxPendingSize bounds the bytes of the records that wait for a slow disk.
 const maxPendingSize = 16 << 20
 
-// batch is the records that one fsync makes durable.
+// batch is the records that one fsync for each recordKind makes durable.
 type batch struct {
-	records []encodedRecord
+	records [recordKindCount][]encodedRecord
 	size    int
 	commit  *Commit
 }
@@ -38,9 +37,13 @@ type writer struct {
 	isClosed   bool
 	flushes    sync.WaitGroup
 
-	// Only flushBatches uses these. After a failed write activeName is empty, since the state of that file is unknown.
-	activeName string
-	lastTime   int64
+	activeFiles [recordKindCount]activeFile // only flushBatches uses it
+}
+
+// activeFile is the file to which a writer appends. After a failed write its name is empty, since its state is unknown.
+type activeFile struct {
+	name     string
+	lastTime int64
 }
 
 // writeRecord sets the time of record, and returns nil once it is durable.
@@ -67,7 +70,8 @@ func (w *writer) enqueueRecord(record api.AuditRecord) (*Commit, error) {
 	case w.pending.size > maxPendingSize:
 		return nil, fmt.Errorf("%d bytes of records are waiting for the disk", w.pending.size)
 	}
-	w.pending.records = append(w.pending.records, encodedRecord{int64(record.Time), append(line, '\n')})
+	kind := classifyRecord(record)
+	w.pending.records[kind] = append(w.pending.records[kind], encodedRecord{int64(record.Time), append(line, '\n')})
 	w.pending.size += len(line)
 	if !w.isFlushing {
 		w.isFlushing = true
@@ -86,28 +90,33 @@ func (w *writer) takePending() (next *batch) {
 func (w *writer) flushBatches() {
 	for next := w.takePending(); next != nil; next = w.takePending() {
 		var err error
-		for remaining := next.records; len(remaining) > 0 && err == nil; {
-			remaining, err = w.writePrefix(remaining)
+		for kind := range recordKindCount {
+			for remaining := next.records[kind]; len(remaining) > 0 && err == nil; {
+				remaining, err = w.writePrefix(kind, remaining)
+			}
 		}
 		next.commit.finish(err)
 	}
 }
 
 // writePrefix writes the first records to one file, and returns the others.
-func (w *writer) writePrefix(records []encodedRecord) (remaining []encodedRecord, err error) {
-	size := w.files.getSize(w.activeName)
-	fitsFile := func(record encodedRecord) bool { return size < w.files.getMaxFileSize() && record.time >= w.lastTime }
+func (w *writer) writePrefix(kind recordKind, records []encodedRecord) (remaining []encodedRecord, err error) {
+	active := &w.activeFiles[kind]
+	size := w.files.getSize(active.name)
+	fitsFile := func(record encodedRecord) bool {
+		return size < w.files.getMaxFileSize() && record.time >= active.lastTime
+	}
 	if size == 0 || !fitsFile(records[0]) {
-		w.activeName = time.Unix(0, records[0].time).UTC().Format(nameTimeLayout) + "-" + rand.Text()[:8] + ".jsonl"
-		w.files.setActive(w.activeName)
-		size, w.lastTime = 0, records[0].time
+		active.name = generateName(kind, records[0].time)
+		w.files.setActive(active.name)
+		size, active.lastTime = 0, records[0].time
 	}
 	var data []byte
 	for ; len(records) > 0 && fitsFile(records[0]); records = records[1:] {
-		data, size, w.lastTime = append(data, records[0].line...), size+int64(len(records[0].line)), records[0].time
+		data, size, active.lastTime = append(data, records[0].line...), size+int64(len(records[0].line)), records[0].time
 	}
-	if err = w.files.appendLines(w.activeName, data, w.lastTime); err != nil {
-		w.activeName = ""
+	if err = w.files.appendLines(active.name, data, active.lastTime); err != nil {
+		active.name = ""
 	}
 	return records, err
 }

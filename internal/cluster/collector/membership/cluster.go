@@ -45,6 +45,8 @@ type Cluster struct {
 	ProbeEndpoint *rpc.Endpoint
 	// Health is how the calls to each peer have gone.
 	Health *health.Table[api.Member]
+	// IsLockedOut, unless nil, reports whether a member with the certificate of that serial number counts as down. Set it before Run.
+	IsLockedOut func(serial string) bool
 	// DescribeStorage returns this collector's counts and the state of its disk, for heartbeats. Set it before Run.
 	DescribeStorage func() api.CollectorStatus
 
