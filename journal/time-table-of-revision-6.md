@@ -36,3 +36,7 @@ The limit is 2.2 cores for the healthy site and 3.5 for the storm: the least wor
 With 15 collectors the same work takes 26 more cores, and five times as many calls are hedged.
 
 A first run on 15 collectors is left out, since a starved sender delivered only part of its packets. It still shows how a late sender ends: 81% of the queries were refused, and they had spent two fifths of their wait on that sender's agents.
+
+## The second question
+
+Do the new order of work, the balancing by measured time and the later hedging help on machines that lose cores, and does the storm improve from 8 to 15 collectors? The cluster and the seed are those above.
