@@ -58,3 +58,15 @@ func TestSlowCallsOfASuccessfulRequestHaveNoTimeout(t *testing.T) {
 		}
 	}
 }
+
+// A component hangs, and then sends its backlog to instances on other hosts. Each request once had a confident call to the local one.
+func TestStalledCallerHasNoConfidentCallToALocalInstance(t *testing.T) {
+	t.Parallel()
+	site := workloadtest.Simulate(t, scenario.Options{
+		Application: "random", Scenario: "outage-mix", Seed: 101162, HostCount: 12, HostRate: 600, QueryCount: 40,
+	})
+	wrong := site.ScoreQueries(t, site.NewEngine(t, site.Captures, query.Options{}), workload.QueriesFile).Metrics[score.ConfidentStepsWrong]
+	if wrong.Share() > 0.005 || wrong.Total < 1000 {
+		t.Errorf("%v of the confident steps are wrong, expected at most 0.5%% of at least 1,000", wrong)
+	}
+}

@@ -128,6 +128,8 @@ type assembly struct {
 	visited   []timeline.Tile
 	// longWaits holds the ranges in which it may continue after a reply or a timeout; see extendLongWaits.
 	longWaits []timeline.Range
+	// lateAborts holds the result of listLateAborts.
+	lateAborts []wire.Block
 	// members holds the trigger and the outbound calls and events, each from the partial run of its own tile.
 	members   []move
 	moves     []move // of the whole run

@@ -1,26 +1,36 @@
 package infer
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
 )
 
-// The front refuses 2% of the requests by itself, and the profile has no abort.
+// newOptionalLockHost returns a host whose front refuses 2% of the requests by itself, and checks the lock for callShare of the others.
+// The profile has no abort.
+func newOptionalLockHost(t *testing.T, callShare float64) *cachingHost {
+	return &cachingHost{newOriginHost(t, func(front, lock *model.Rule) {
+		check := front.Steps[0]
+		check.Count, check.Outcomes = int(980*callShare), check.Outcomes[:1]
+		check.Cases = []model.Case{{When: model.TimeoutOutcome, Steps: check.Cases[0].Steps}}
+		check.Timeout, check.Outcomes = front.Steps[1].Timeout, append(check.Outcomes, model.Outcome{Reply: model.TimeoutOutcome})
+		if callShare < 1 {
+			check = model.Step{Operation: model.Choice, Branches: [][]model.Step{{}, {check}}, Decisions: []model.Decision{{Counts: []int{980 - check.Count, check.Count}}}}
+		}
+		exit := newExitStep(newDecision(false, "", 20, 1000))
+		exit.Branches[1][0].Count, front.Steps[2].Count = 20, 980
+		front.Count, front.Steps, lock.Steps = 1000, []model.Step{exit, check, front.Steps[2]}, lock.Steps[0].Branches[0]
+	}), map[timeline.Tile]*Solution{}}
+}
+
 func TestKilledHiddenCalleeIsStatedOnlyIfItsCallsKeepFailing(t *testing.T) {
 	for _, isKilled := range []bool{false, true} {
-		h := &cachingHost{newOriginHost(t, func(front, lock *model.Rule) {
-			check := front.Steps[0]
-			check.Count, check.Outcomes = 980, check.Outcomes[:1]
-			check.Cases = []model.Case{{When: model.TimeoutOutcome, Steps: check.Cases[0].Steps}}
-			check.Timeout, check.Outcomes = front.Steps[1].Timeout, append(check.Outcomes, model.Outcome{Reply: model.TimeoutOutcome})
-			exit := newExitStep(newDecision(false, "", 20, 1000))
-			exit.Branches[1][0].Count, front.Steps[2].Count = 20, 980
-			front.Count, front.Steps, lock.Steps = 1000, []model.Step{exit, check, front.Steps[2]}, lock.Steps[0].Branches[0]
-		}), map[timeline.Tile]*Solution{}}
+		h := newOptionalLockHost(t, 1)
 		var failures []*wire.Event
 		for index := range int64(100) {
 			if trigger := h.addEvent(index*20_000, request, nil, 7); isKilled && index >= 50 || index%25 == 0 {
@@ -37,5 +47,62 @@ func TestKilledHiddenCalleeIsStatedOnlyIfItsCallsKeepFailing(t *testing.T) {
 				t.Fatalf("with isKilled %v, failure %d has the run %q at the confidence %v", isKilled, failure.ID.Sequence, h.formatRun(run), last.CauseConfidence)
 			}
 		}
+	}
+}
+
+// countConfidentOwnFailures adds 300 requests at interval, in microseconds, and returns how many of their refusals originate in the front at
+// 0.99 or more. With isKilled, each request that calls the lock is refused.
+func countConfidentOwnFailures(t *testing.T, callShare float64, interval int64, isKilled bool) (confidentCount, failureCount int) {
+	h, random := newOptionalLockHost(t, callShare), rand.New(rand.NewPCG(1, 1))
+	var failures []*wire.Event
+	for index := range int64(300) {
+		start := index * interval
+		trigger, callsLock := h.addEvent(start, request, nil, 7), random.Float64() < callShare
+		switch {
+		case index%50 == 25:
+			failures = append(failures, h.addEvent(start+200, refused, trigger))
+		case callsLock && isKilled:
+			failures = append(failures, h.addEvent(start+300, refused, trigger))
+		case callsLock:
+			h.addEvent(start+620, granted, trigger)
+		default:
+			h.addEvent(start+200, granted, trigger)
+		}
+	}
+	for _, failure := range failures {
+		if run, origin := h.findOrigin(t, failure); isSameEvent(origin.Event, failure) && run.Steps[run.findStep(failure)].CauseConfidence >= 0.99 {
+			confidentCount++
+		}
+	}
+	return confidentCount, len(failures)
+}
+
+func TestCallerOfAKilledHiddenCalleeIsNoConfidentCause(t *testing.T) {
+	for name, test := range map[string]struct {
+		callShare float64
+		interval  int64
+		isOpenBug bool
+	}{
+		"a quarter of the requests reach it": {0.25, 10_000, false},
+		"a request every 600 ms":             {1, 600_000, false},
+		"half of ten requests a second":      {0.5, 100_000, false},
+		"a twentieth reach it":               {0.05, 10_000, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if confidentCount, failureCount := countConfidentOwnFailures(t, test.callShare, test.interval, false); confidentCount != failureCount {
+				t.Errorf("with a healthy lock, %d of %d refusals are confident, expected all", confidentCount, failureCount)
+			}
+			confidentCount, failureCount := countConfidentOwnFailures(t, test.callShare, test.interval, true)
+			check := func(t testing.TB) {
+				if 10*confidentCount > failureCount {
+					t.Errorf("%d of %d refusals are confident failures of the front, expected at most a tenth", confidentCount, failureCount)
+				}
+			}
+			if test.isOpenBug {
+				testutil.ExpectFailure(t, "killed-hidden-callee", check)
+			} else {
+				check(t)
+			}
+		})
 	}
 }

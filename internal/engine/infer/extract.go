@@ -228,6 +228,7 @@ func (p *problem) extractPartialRun(run int) partialRun {
 	if p.isCut[run] {
 		estimate.boundByAnchors(p.moves)
 	}
+	estimate.boundByRemoteInstances(p.moves)
 	if hasFailure {
 		estimate.estimateOrigins(p.moves)
 	}

@@ -103,7 +103,11 @@ func (e *estimate) estimateOrigins(moves []move) {
 	}
 	for index := range r.steps {
 		if r.steps[index].HasFailed() && r.details[index].instruction != nil {
-			moves[r.details[index].move].origin = e.countVotes(votes, r.hashPath(index), r.hashPath(r.findOrigin(index)))
+			failed := &moves[r.details[index].move]
+			failed.origin = e.countVotes(votes, r.hashPath(index), r.hashPath(r.findOrigin(index)))
+			if e.mayBeHiddenTimeout(index) { // the call itself is in doubt, and not only its effect
+				failed.confidence, e.path = min(failed.confidence, hiddenTwinConfidence), min(e.path, hiddenTwinConfidence)
+			}
 		}
 	}
 }

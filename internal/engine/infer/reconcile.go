@@ -13,8 +13,13 @@ import (
 
 // reconcileParts returns a partial run whose wire messages are members. Nearly always one tile has seen exactly these.
 func (a *assembly) reconcileParts() (partialRun, error) {
+	var complete partialRun
 	if index := slices.IndexFunc(a.parts, a.isComplete); index >= 0 {
-		return a.parts[index].partialRun, nil
+		complete = a.parts[index].partialRun
+	}
+	var err error
+	if a.lateAborts, err = a.listLateAborts(complete.moves); err != nil || complete.moves != nil && len(a.lateAborts) == 0 {
+		return complete, err
 	}
 	hostTiles, err := a.readTilesAfterReplies()
 	if err != nil {
@@ -32,6 +37,10 @@ func (a *assembly) reconcileParts() (partialRun, error) {
 	parsed := a.solver.parseAgain(host, a.members, hostContext{tiles: hostTiles, callTiles: slices.Concat(hostTiles, firstTiles), blocks: blocks}, host.Programs[a.parts[0].moves[0].program.Index], waitBeams, delay.Congested)
 	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
 		return parsed, nil
+	}
+	if complete.moves != nil {
+		complete.pathConfidence = min(complete.pathConfidence, unknownConfidence)
+		return complete, nil
 	}
 	return a.spliceParts(), nil
 }

@@ -40,6 +40,8 @@ const (
 	maxTimeoutLookback = int64(8 * time.Second)
 	// minTimeoutScans is the number of events that this search reads in any case, so that a quiet host yields samples too.
 	minTimeoutScans = 2000
+	// A series of failed requests before the visible range is added to the window from minEarlierFailures, and up to maxEarlierFailures.
+	minEarlierFailures, maxEarlierFailures = 2, 8
 	// maxNeighborRadius bounds the distance of the waits that show how often a common wait occurs by chance.
 	maxNeighborRadius = int64(100 * time.Millisecond)
 	// timeoutResolution is the number of steps in which a revealed timeout is stated, at least.
@@ -245,7 +247,7 @@ const (
 	staticGuessConfidence = 0.995
 	// enclosedTimeoutConfidence is the most for a timeout that the model lacks, if a hidden call around it can have expired instead.
 	enclosedTimeoutConfidence = 0.8
-	// hiddenTwinConfidence is the most for the timeout of an unsent call, if that of a hidden call gives the same packets.
+	// hiddenTwinConfidence is the most for an unsent call if a hidden one gives the same packets, and for a hidden one if a late call does.
 	hiddenTwinConfidence = 0.95
 	// minAlternativeOriginProbability selects the alternative origins that a failure lists, if its confidence is below
 	// maxConfidenceWithAlternatives.

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
@@ -31,6 +32,40 @@ func (e *estimate) mayBeHiddenTimeout(origin int) bool {
 	return !call.FanoutAll && slices.ContainsFunc(r.details[step.Parent].receiver.Targets[call.Index].Hidden, func(local *program.Program) bool {
 		return !e.hasRepliedSince(local.ComponentPosition, e.window.ToTicks(step.SendTime))
 	})
+}
+
+// boundByRemoteInstances lowers the confidence of each hidden message among moves that could have gone to another host instead, and
+// of the steps of its receiver, if an overdue run has passed a stalled component before it. Only the absence of a packet at the usual
+// time shows such a message, and that component can have sent it at any time.
+func (e *estimate) boundByRemoteInstances(moves []move) {
+	root := &e.roots[e.run]
+	if len(e.window.Host.Variant.Stalls) == 0 || !e.window.IsOverdue(&e.window.Events[root.Event], root.Programs[0]) {
+		return
+	}
+	mayHaveStalled := false
+	for index := range moves {
+		next := &moves[index]
+		if mayHaveStalled = mayHaveStalled || next.program != nil && next.program.StallScore.IsPossible(); !mayHaveStalled || !next.hasRemoteAlternative() {
+			continue
+		}
+		end := index + 1
+		for end < len(moves) && moves[end].depth > next.depth {
+			end++
+		}
+		if slices.ContainsFunc(moves[index:end], func(inner move) bool { return inner.event != nil }) {
+			continue // a message of the receiver shows it
+		}
+		for position := index; position < end; position++ {
+			moves[position].confidence = min(moves[position].confidence, hiddenTwinConfidence)
+		}
+		e.path = min(e.path, hiddenTwinConfidence)
+	}
+}
+
+// hasRemoteAlternative reports whether m is a hidden call or event whose step can also choose a receiver on another host.
+func (m *move) hasRemoteAlternative() bool {
+	return m.action == lattice.Transmit && m.event == nil && m.instruction.Operation != program.Reply && !m.instruction.FanoutAll &&
+		!m.isUnsent() && m.program.Targets[m.instruction.Index].Stream >= 0
 }
 
 // hasRepliedSince reports whether the component at position has answered in time a call on the wire, or one of a run without a failure,

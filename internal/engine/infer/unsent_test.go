@@ -1,11 +1,14 @@
 package infer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -71,4 +74,76 @@ func TestHiddenTimeoutIsUncertainIfTheSearchLeftCallsUnexplained(t *testing.T) {
 			t.Errorf("with isTruncated %v, %q has the confidence %v", isTruncated, h.formatRun(run), confidence)
 		}
 	}
+}
+
+// The lock awaits an unsent Move until its connection is reset, long after the front's Check has timed out.
+func TestHiddenCalleeRepliesOnceItsUnsentCallIsAborted(t *testing.T) {
+	for _, isAborted := range []bool{false, true} {
+		h := newBlockedHost(newOriginHost(t, func(front, lock *model.Rule) {
+			check, move := &front.Steps[0], front.Steps[1]
+			check.Timeout, check.Outcomes = move.Timeout, append(check.Outcomes, model.Outcome{Reply: model.TimeoutOutcome})
+			check.Cases = append(check.Cases, move.Cases...)
+			replies := lock.Steps[0].Branches
+			move.Timeout, move.Outcomes = 0, []model.Outcome{move.Outcomes[0], {Reply: model.AbortedOutcome, Count: 4}}
+			move.Cases = []model.Case{{When: model.AbortedOutcome, Steps: append(replies[1], model.Step{Operation: model.Return})}}
+			front.Steps, lock.Steps = slices.Delete(front.Steps, 1, 2), []model.Step{move, replies[0][0]}
+		}), wire.Unacknowledged, 0, 3_000_000)
+		expected := "Request (Check):timeout (Move) (Blocked):cause=2 Refused:cause=1"
+		if h.block.IsAborted, h.block.Queued.End = true, h.block.End; !isAborted {
+			h.block.IsAborted, h.block.End, h.block.Queued.End = false, wire.OpenEnd, wire.OpenEnd
+			expected = "Request (Check):timeout (Move) Refused:cause=1"
+		}
+		trigger := h.addEvent(500_000, request, nil, 7)
+		run := h.expectRun(t, expected, trigger, h.addEvent(550_400, refused, trigger))
+		if reply := &run.Steps[3]; isAborted && (!run.Steps[2].Aborted || reply.SendTime < h.block.End) {
+			t.Errorf("Move is %+v and the reply %+v, expected an abort and a reply after the reset", run.Steps[2], reply)
+		}
+	}
+}
+
+// newTwoPointHost returns a host whose front moves one of two points, of which the second is on its own host.
+func newTwoPointHost(t *testing.T) *testHost {
+	source := newTestModel(50 * time.Millisecond)
+	source.Deployment.Components = append(source.Deployment.Components, deployment.Component{Name: "local", Class: "Point", Host: "a"})
+	source.Rules[0].Steps = source.Rules[0].Steps[1:]
+	reply := source.Rules[1].Steps[0].Branches[0][0]
+	reply.Name, reply.Message = "Moved", "Moved"
+	source.Rules = append(source.Rules, model.Rule{Class: "Point", Trigger: "Move", Steps: []model.Step{reply}})
+	solver, err := NewSolver(source)
+	testutil.NoError(t, err)
+	return &testHost{solver: solver}
+}
+
+// The remote point is dead, and the local one has not replied since the request, so it may hang.
+func TestUnsentCallIsUncertainBesideASilentLocalInstance(t *testing.T) {
+	h := newBlockedHost(newTwoPointHost(t), wire.Unacknowledged, 0, 60_000_000)
+	h.block.End, h.block.Queued.End = wire.OpenEnd, wire.OpenEnd
+	trigger := h.addEvent(500_000, request, nil, 7)
+	run := h.expectRun(t, "Request (Move):timeout Refused:cause=1", trigger, h.addEvent(550_400, refused, trigger))
+	if run.Confidence > hiddenTwinConfidence || run.Steps[1].Confidence > hiddenTwinConfidence {
+		t.Errorf("the run has the confidence %v and its Move %v, expected at most %v", run.Confidence, run.Steps[1].Confidence, hiddenTwinConfidence)
+	}
+}
+
+// The lock replies at once, and the calls to the point leave no packet. Check and Move both time out after 50 ms.
+func TestUnsentCallIsACandidateBesideAnEqualHiddenTimeout(t *testing.T) {
+	h := &cachingHost{newOriginHost(t, func(front, _ *model.Rule) {
+		check, move := &front.Steps[0], front.Steps[1]
+		check.Timeout, check.Outcomes = move.Timeout, append(check.Outcomes, model.Outcome{Reply: model.TimeoutOutcome})
+		check.Cases = append(check.Cases, move.Cases...)
+	}), map[timeline.Tile]*Solution{}}
+	var failures []*wire.Event
+	for start := int64(0); start < 1_000_000; start += 20_000 {
+		failures = append(failures, h.addEvent(start+50_800, refused, h.addEvent(start, request, nil, 7)))
+	}
+	run, origin := h.findOrigin(t, failures[len(failures)/2])
+	failure := &run.Steps[len(run.Steps)-1]
+	if failure.CauseConfidence > 0.95 || !slices.ContainsFunc(failure.AlternativeOrigins, func(other Origin) bool { return other.Type == movePoint && other.TimedOut }) {
+		t.Errorf("%q has the confidence %v and the candidates %+v, expected at most 0.95 and Move", h.formatRun(run), failure.CauseConfidence, failure.AlternativeOrigins)
+	}
+	testutil.ExpectFailure(t, "unsent-calls", func(t testing.TB) {
+		if !origin.IsUnsent && failure.CauseConfidence > 0.6 {
+			t.Errorf("%q has the confidence %v, expected the unsent Move as the origin or as an equal candidate", h.formatRun(run), failure.CauseConfidence)
+		}
+	})
 }

@@ -178,7 +178,33 @@ func (a *assembly) listMemberBlocks() ([]wire.Block, error) {
 		}
 	}
 	blocks, err := locator.ListRecentBlocks(timeline.TileAt(span.End))
-	return selectBlocks(blocks, span), err
+	blocks = selectBlocks(blocks, span)
+	for _, aborted := range a.lateAborts {
+		blocks = append(slices.DeleteFunc(blocks, func(block wire.Block) bool { return block.IsVersionOf(&aborted) }), aborted)
+	}
+	return blocks, err
+}
+
+// listLateAborts returns the final versions of the blocks whose end aborts an unsent call that a hidden activation of moves still awaits.
+// That activation then continues. No tile has this path unless it sends on the wire, since its caller may have timed out long before.
+func (a *assembly) listLateAborts(moves []move) (aborted []wire.Block, err error) {
+	var writeTime int64
+	for _, next := range moves {
+		if isRequest(&next) {
+			writeTime = max(writeTime, next.event.Time)
+		}
+		if !next.isUnsent() || next.depth == 0 || next.instruction.Operation != program.Call || next.outcome != program.NoMessage {
+			continue
+		}
+		blocks, err := a.listFinalBlocks(timeline.TileAt(writeTime+MaxLookahead), writeTime, func(block *wire.Block) bool {
+			return block.Queued.End > writeTime && a.solver.library.MayCarry(block, next.instruction.Type, next.to)
+		})
+		if err != nil {
+			return nil, err
+		}
+		aborted = append(aborted, slices.DeleteFunc(blocks, func(block wire.Block) bool { return !block.IsAborted || block.Reason == wire.Backoff })...)
+	}
+	return aborted, nil
 }
 
 // resolveWrites gives each unsent step of run the message of a backlog that it has become, and each call that a block has made

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
@@ -17,12 +18,13 @@ import (
 // false a success.
 type neighborhood struct {
 	sides [2][]bool
-	// failureShare is the share of such failures among the requests while nothing is down.
-	failureShare float64
+	// profiledShare is the share of such failures among the requests while nothing is down, and failureShare that in a burst of ordinary faults.
+	profiledShare, failureShare float64
 	// hasFaultCode: the failure has the code of a profiled fault.
 	hasFaultCode bool
-	// rootFaultOdds is computeFaultOdds for the handler of the requests.
-	rootFaultOdds logspace.Score
+	// rootFaultOdds is computeFaultOdds for the handler of the requests. burstOdds is the greatest computeOdds, from profiledShare, of
+	// any share of its own faults. It is logspace.Impossible if the profile has no such fault, or if its code shows it.
+	rootFaultOdds, burstOdds logspace.Score
 }
 
 // failedCall is a sent call with its Message.Stream, which the followers of a burst lose.
@@ -60,9 +62,37 @@ func (w *Window) mayFollowFailedCall(trigger int32, handler *program.Program) bo
 // isUnexplainedFailure reports whether the failure that answers the event trigger is prompt, like the abort by a process that is down,
 // and follows no failed call.
 func (w *Window) isUnexplainedFailure(trigger int32, handler *program.Program) bool {
-	// An abort only shortens a run. The margin allows for the spread of its usual duration, and for queueing.
+	return w.isPrompt(trigger, handler) && !w.mayFollowFailedCall(trigger, handler)
+}
+
+// isPrompt reports whether the reply to the event trigger can follow an abort, which only shortens a run. The margin allows for the spread
+// of the usual duration, and for queueing.
+func (w *Window) isPrompt(trigger int32, handler *program.Program) bool {
 	wait := w.Events[w.Events[trigger].Partner].Time - w.Events[trigger].Time
-	return wait-handler.Duration <= handler.Duration/2+minPause/2 && !w.mayFollowFailedCall(trigger, handler)
+	return wait-handler.Duration <= handler.Duration/2+minPause/2
+}
+
+// ListLeadingFailures returns, for each handler with a hidden call, a request that fails in span, if it and all earlier ones of w fail
+// promptly without the code of a profiled fault. It needs no Finish.
+func (w *Window) ListLeadingFailures(span timeline.Range) (triggers []int32) {
+	if w.faults.observed == 0 {
+		return nil
+	}
+	start, end := w.FindRange(span)
+	isDecided := make([]bool, len(w.Host.Programs))
+	for index := range end {
+		trigger := &w.Events[index]
+		if trigger.Handler < 0 || trigger.Partner == assign.None || isDecided[trigger.Handler] {
+			continue
+		}
+		reply, handler := &w.Events[trigger.Partner], w.Host.Programs[trigger.Handler]
+		if !reply.IsFailure || reply.Type < 0 || !handler.HasHiddenCall() || !w.isPrompt(index, handler) || w.Library.HasFaultCode(reply.Source) {
+			isDecided[trigger.Handler] = true
+		} else if trigger.Partner >= start {
+			triggers, isDecided[trigger.Handler] = append(triggers, index), true
+		}
+	}
+	return triggers
 }
 
 // findNeighbors fills b.neighbors for the current run.
@@ -78,7 +108,8 @@ func (b *Builder) findNeighbors() {
 		return
 	}
 	n.hasFaultCode = b.Window.Library.HasFaultCode(events[b.reply].Source)
-	n.failureShare = max(float64(b.Window.Library.FailureShares[trigger.Type]), minBurstFailureShare)
+	n.profiledShare = max(float64(b.Window.Library.FailureShares[trigger.Type]), minProfiledFailureShare)
+	n.failureShare = max(n.profiledShare, minBurstFailureShare)
 	for side, direction := range [...]int32{-1, 1} {
 		index := b.trigger + direction
 		for count := 0; count < maxNeighborScan && index >= 0 && int(index) < len(events) && len(n.sides[side]) < maxNeighbors; count++ {
@@ -90,7 +121,11 @@ func (b *Builder) findNeighbors() {
 			index += direction
 		}
 	}
-	n.rootFaultOdds = n.computeFaultOdds(1)
+	n.rootFaultOdds, n.burstOdds = n.computeFaultOdds(1), logspace.Impossible
+	mayBeBurst := !n.hasFaultCode && b.Window.Library.FailureShares[trigger.Type] > 0
+	for share := 1.0; share > n.profiledShare/2 && mayBeBurst; share /= 2 {
+		n.burstOdds = max(n.burstOdds, n.computeOdds(share, n.profiledShare))
+	}
 }
 
 // scoreDowntime returns the log probability that a callee is down for the current run, if reachShare of the requests call it.
@@ -99,7 +134,21 @@ func (n *neighborhood) scoreDowntime(reachShare float64) logspace.Score {
 	if n.isEmpty() {
 		return logspace.Impossible
 	}
-	return n.normalizeOdds(n.computeOdds(reachShare))
+	return n.normalizeOdds(n.computeOdds(reachShare, n.failureShare))
+}
+
+// scoreHiddenDowntime is scoreDowntime for a hidden callee. If few requests reach that, it fails no more of them than a burst of
+// ordinary faults does, and is then a rival of that burst.
+func (n *neighborhood) scoreHiddenDowntime(reachShare float64) logspace.Score {
+	score := n.scoreDowntime(reachShare)
+	if n.isEmpty() || !n.burstOdds.IsPossible() {
+		return score
+	}
+	odds := n.computeOdds(reachShare, n.profiledShare)
+	if odds += min(burstRivalScore-max(odds, n.burstOdds), raisedFaultRateScore); odds >= minDowntimeScore {
+		return max(score, odds)
+	}
+	return score
 }
 
 // scoreLastingFault is scoreDowntime for a component that answers all or some of its calls with a failure.
@@ -114,17 +163,18 @@ func (n *neighborhood) isEmpty() bool { return len(n.sides[0])+len(n.sides[1]) =
 
 // computeFaultOdds returns the greatest computeOdds over the shares of its calls that a component with reachShare can fail.
 func (n *neighborhood) computeFaultOdds(reachShare float64) logspace.Score {
-	odds := n.computeOdds(reachShare)
+	odds := n.computeOdds(reachShare, n.failureShare)
 	for step := 1; step < faultShareSteps; step++ {
-		odds = max(odds, n.computeOdds(float64(reachShare*float64(step))/faultShareSteps))
+		odds = max(odds, n.computeOdds(float64(reachShare*float64(step))/faultShareSteps, n.failureShare))
 	}
 	return odds
 }
 
 // computeOdds returns the log odds that the current run has met a fault which fails faultShare of the requests while it lasts.
-func (n *neighborhood) computeOdds(faultShare float64) logspace.Score {
+// usualShare of them fail without it.
+func (n *neighborhood) computeOdds(faultShare, usualShare float64) logspace.Score {
 	faultShare = min(faultShare, maxReachShare)
-	failureScore := logspace.Log(1 + float64(faultShare*(1-n.failureShare))/n.failureShare)
+	failureScore := logspace.Log(1 + float64(faultShare*(1-usualShare))/usualShare)
 	successScore := logspace.Log(1 - faultShare)
 	odds := downtimeScore
 	for _, outcomes := range n.sides {

@@ -27,7 +27,7 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	callee.lastingFaultScore, callee.abortScore = b.neighbors.scoreLastingFault(callee.reachShare), logspace.Impossible
 	if abort := instruction.HiddenAbort; abort != nil {
 		if callee.abortScore = abort.Score; !abort.Score.IsPossible() { // otherwise the tile calibrates the profiled rate
-			callee.abortScore = b.neighbors.scoreDowntime(callee.reachShare)
+			callee.abortScore = b.neighbors.scoreHiddenDowntime(callee.reachShare)
 			label.IsDowntime = callee.abortScore.IsPossible()
 		}
 	}

@@ -42,6 +42,11 @@ func (b *Builder) writeToSilentPeers(at *sendInstruction, states, result []state
 		}
 		// A wait of unknown length fits any late failure, so it needs a blocked flow, or else several such failures.
 		mayWait := isBlocked || isLate && b.hasLateFailures(at.instruction)
+		abortScore := route.score + lateAbortScore
+		// A stall was fitted to those failures. A silent route explains them as well if the stated timeout of its call fits.
+		if mayWait && !isBlocked && len(b.Window.Host.Variant.Stalls) > 0 && at.instruction.Timeout > 0 && !at.instruction.IsTimeoutRevealed {
+			route.score = stallRivalScore
+		}
 		for index := range states {
 			s := &states[index]
 			if s.isRetrying || s.hasWaited || !s.bounded {
@@ -54,7 +59,7 @@ func (b *Builder) writeToSilentPeers(at *sendInstruction, states, result []state
 			}
 			// A timeout that the model lacks already stands for an abort at any time.
 			if isOverdue && mayWait && at.instruction.Timeout > 0 && !at.instruction.IsTimeoutRevealed && (isBlocked || b.Beam.AssumesWaits) {
-				result = b.abortUnsentCall(at, *s, to, route.score+lateAbortScore, true, result)
+				result = b.abortUnsentCall(at, *s, to, abortScore, true, result)
 			} else if !isOverdue && promptScore.IsPossible() {
 				result = b.abortUnsentCall(at, *s, to, promptScore, false, result)
 			}

@@ -17,7 +17,7 @@ const (
 	// maxJoinCandidates bounds the calls that one state can join.
 	maxJoinCandidates = 4
 	// maxNeighbors bounds the requests on each side of a failed one that can show a downtime, and maxNeighborScan the events among which they are sought.
-	maxNeighbors    = 16
+	maxNeighbors    = 32
 	maxNeighborScan = 1024
 	// minDowntimeScore is the log probability below which a downtime is not searched.
 	minDowntimeScore = -12 * logspace.Bit
@@ -127,6 +127,10 @@ const (
 	downtimeScore    = -14 * logspace.Bit
 	downtimeEndScore = -4 * logspace.Bit
 	maxDowntimeScore = -1 * logspace.Bit
+	// burstRivalScore is the log odds of a downtime against a burst of the caller's own faults that fits the requests equally well.
+	// raisedFaultRateScore is added to downtimeScore in that comparison, since Window.FaultScore raises those faults without any prior.
+	burstRivalScore      = -2 * logspace.Bit
+	raisedFaultRateScore = 4 * logspace.Bit
 	// faultShareSteps is the number of evenly spaced shares of its calls that a lasting fault is tried with.
 	faultShareSteps = 4
 	// lastingFaultScore is the log odds that a component which fails all its calls replies with a failure, rather than aborts them.
@@ -144,12 +148,16 @@ const (
 	unresolvedRouteScore = -5 * logspace.Bit
 	lateAbortScore       = -1 * logspace.Bit
 	silentRejectionScore = -4 * logspace.Bit
+	// stallRivalScore replaces silentRouteScore for a stated timeout beside a stall.
+	stallRivalScore = -4 * logspace.Bit
 	// minLateFailureCount is the number of late failures in a window from which a slow handler is not their only explanation.
 	minLateFailureCount = 3
 	// borrowedCodeScore is the log probability that a downtime is reported with the code of another fault.
 	borrowedCodeScore = -8 * logspace.Bit
 	// minBurstFailureShare is the share of requests that a burst of ordinary faults can fail, whatever the profile shows.
 	minBurstFailureShare = 0.1
+	// minProfiledFailureShare is the least share that is taken to fail outside such a burst.
+	minProfiledFailureShare = 0.01
 	// maxReachShare bounds the share of requests that fail while a callee is down.
 	maxReachShare = 0.98
 	// minHiddenJoinProbability is the least probability that an activation joins a hidden call that can be shared.

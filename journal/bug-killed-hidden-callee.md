@@ -1,0 +1,42 @@
+# 18.1: the caller of a killed hidden callee was the confident cause
+
+**Found by** an independent tester (a model) of the solver, with `solver-killed-optional-callee-blames-caller`. A quarter of the requests reach the callee, and the caller fails 2% by itself.
+153 of 232 aborted calls were the caller's own failure at 0.99 or more.
+
+**Causes.**
+
+1. A downtime had to outweigh a prior of 14 bits against a usual failure share of at least 10%, from 32 neighbors. The rival, a burst of the caller's own faults, needed no evidence:
+   `Window.FaultScore` raises those faults to whatever the window shows.
+2. The neighbors came from the visible 750 ms, which hold none at a low rate.
+
+**Fix.** If the profile has failures of that request, and the reply has no code of a profiled fault, a hidden callee's downtime is also weighed against the best-fitting burst, from the
+profiled share, and gets a quarter of its odds. The neighbors are 32 on each side. If every request of a handler with a hidden call fails in the window, the tiles of up to eight
+directly preceding failures are added.
+
+Aborted calls that are the caller's failure at 0.99 or more, in variants of the case:
+
+| share of the requests; requests a second | before | odds 1/32 | 1/8 | 1/8, prior raised by 4 bits | **1/4, prior raised** |
+|---|--:|--:|--:|--:|--:|
+| 0.25; 100 (232 calls) | 153 | 15 | 0 | 0 | 0 |
+| 0.25; 400 (953) | 701 | 175 | 72 | 60 | 15 |
+| 0.1; 100 (82) | 76 | 48 | 46 | 22 | 20 |
+| 0.25; 20 (54) | 40 | 16 | 12 | | 4 |
+| 0.5; 10 (47) | 25 | 11 | 11 | | 6 |
+| 1; 1.5 (17) | 6 | 0 | 0 | | 1 |
+
+## Not kept
+
+| attempt | result |
+|---|---|
+| Read 16 earlier requests for any such failure of a handler with few | 1 of 54 and 3 of 47 in the rows above. Ordinary failures then depended on distant time that no answer names (`TestRemovedRangeIsNamedOrIrrelevant`). |
+| The same rival where the profile has no failure | The abort displaced a failure reply that the structure states. |
+| The same rival for a call that a local firewall rejects | Three failures in a row gave an unsent call. |
+| The durations of the successful requests, which show that none reaches the callee any more | Not built. Those runs are quiet, so no tile solves them. It is the evidence that could make the callee the stated cause. |
+
+**Tests.** `TestCallerOfAKilledHiddenCalleeIsNoConfidentCause` failed in three rows before. With a healthy callee each of its refusals stays confident. The case and its control hold.
+
+**Cost.** On the tuning storms (101100 to 101109), the wider variant took confident causes of random applications from 1,435 to 1,428 and right ones from 2,594 to 2,595.
+A failure without a visible success before it reads back to the previous request of its handler, for at most 8 s or 2,000 events.
+
+**Left.** The callee is only a candidate, so the incident is still `failing` for the caller. With a twentieth of the requests, no window shows the downtime (the expected failure in that test). A run that
+reports its failure only by an event has no such path. Where the capture starts within a series of failures, the first ones are more confident than a longer capture would make them.
