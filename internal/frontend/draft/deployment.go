@@ -30,13 +30,18 @@ func (s *site) formatDeployment() string {
 	}
 	text.WriteString("components:\n")
 	s.assignIDs()
-	names := nameSet{}
+	names, componentNames := nameSet{}, map[*component]string{}
 	for _, current := range s.components {
 		names[current.Name] = true
 	}
 	for _, owner := range s.hosts.list {
 		for _, current := range s.byHost[owner] {
-			s.writeComponent(&text, current, names)
+			componentNames[current] = s.chooseName(current, names)
+		}
+	}
+	for _, owner := range s.hosts.list {
+		for _, current := range s.byHost[owner] {
+			writeComponent(&text, current, componentNames)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.classes)) {
@@ -64,7 +69,7 @@ func (s *site) assignIDs() {
 	}
 }
 
-func (s *site) writeComponent(text *strings.Builder, current *component, names nameSet) {
+func (s *site) chooseName(current *component, names nameSet) string {
 	name := current.Name
 	if name == "" {
 		name = cmp.Or(strings.ToLower(strings.Join(wordPattern.FindAllString(wordStartPattern.ReplaceAllString(current.class, "$1-$2"), -1), "-")), "component")
@@ -75,6 +80,10 @@ func (s *site) writeComponent(text *strings.Builder, current *component, names n
 		}
 		name = names.makeUnique(name, "-")
 	}
+	return name
+}
+
+func writeComponent(text *strings.Builder, current *component, names map[*component]string) {
 	var suffix string
 	if current.port != 0 {
 		suffix = fmt.Sprintf(", ports: [%d]", current.port)
@@ -82,6 +91,13 @@ func (s *site) writeComponent(text *strings.Builder, current *component, names n
 	if len(current.standbyHosts) > 0 {
 		suffix += ", standby_hosts: " + formatFlow(current.standbyHosts)
 	}
+	if current.upstreams != nil {
+		var peers []string
+		for _, upstream := range current.upstreams {
+			peers = append(peers, names[upstream])
+		}
+		suffix += ", peers: " + formatFlow(peers)
+	}
 	fmt.Fprintf(text, "  - {id: %d, name: %s, class: %s, host: %s%s}%s\n",
-		current.ID, formatFlow(name), formatFlow(current.class), formatFlow(current.host.name), suffix, formatGuess(current.guess))
+		current.ID, formatFlow(names[current]), formatFlow(current.class), formatFlow(current.host.name), suffix, formatGuess(current.guess))
 }

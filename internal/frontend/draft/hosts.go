@@ -23,6 +23,8 @@ type pathTraffic struct {
 type tap struct {
 	name  string
 	paths map[path]*pathTraffic
+	// messageCounts lacks the calls of gRPC.
+	messageCounts map[exchange]int
 }
 
 func (t *tap) addPacket(time int64, forward path) {
@@ -55,10 +57,11 @@ func (t *tap) findOwnAddress(owners map[netip.Addr]*host) (address netip.Addr, i
 }
 
 type host struct {
-	name       string
-	addresses  []netip.Addr
-	isCaptured bool
-	guess      string
+	name          string
+	addresses     []netip.Addr
+	isCaptured    bool
+	guess         string
+	messageCounts map[exchange]int // of its tap
 }
 
 // hostSet holds the captured hosts, and the others as they are looked up.
@@ -72,7 +75,7 @@ type hostSet struct {
 func assignAddresses(taps []*tap) *hostSet {
 	s := &hostSet{byAddress: map[netip.Addr]*host{}}
 	for _, current := range taps {
-		s.list = append(s.list, &host{name: current.name, isCaptured: true})
+		s.list = append(s.list, &host{name: current.name, isCaptured: true, messageCounts: current.messageCounts})
 	}
 	for s.assignRound(taps, false) || s.assignRound(taps, true) {
 	}

@@ -21,6 +21,7 @@ type component struct {
 	// received and sent hold the types of its captured calls and events. Only one with a dissect.ComponentKey has sent ones.
 	received, sent map[string]bool
 	guess          string
+	upstreams      []*component // of a proxy
 }
 
 // componentKey identifies a component that the packets show: by its header key, or else by its host and port.
@@ -29,6 +30,12 @@ type componentKey struct {
 	hasHeaderKey bool
 	listener     *host
 	port         uint16
+}
+
+// hostSend identifies the messages of one type that one host sends.
+type hostSend struct {
+	source      *host
+	messageType string
 }
 
 // site is a deployment under construction.
@@ -40,14 +47,16 @@ type site struct {
 	byHost     map[*host][]*component
 	// anonymousSends holds the types that each host sends without naming the component.
 	anonymousSends map[*host]map[string]bool
-	isCaptured     map[string]bool // by type
-	instanceCounts map[string]int  // by class
+	receivers      map[hostSend][]*component // the listeners of those
+	isCaptured     map[string]bool           // by type
+	instanceCounts map[string]int            // by class
 }
 
 func placeComponents(hosts *hostSet, exchanges []exchange, profiled *application) *site {
 	s := &site{
 		application: profiled, hosts: hosts, byKey: map[componentKey]*component{}, byHost: map[*host][]*component{},
 		anonymousSends: map[*host]map[string]bool{}, isCaptured: map[string]bool{}, instanceCounts: map[string]int{},
+		receivers: map[hostSend][]*component{},
 	}
 	for _, current := range exchanges {
 		s.addExchange(current)
@@ -55,6 +64,7 @@ func placeComponents(hosts *hostSet, exchanges []exchange, profiled *application
 	for _, current := range s.components {
 		s.chooseClass(current)
 	}
+	s.markProxies()
 	for _, current := range exchanges {
 		if current.isTypeUncertain {
 			s.addUncertainSend(current)
@@ -96,6 +106,8 @@ func (s *site) addExchange(current exchange) {
 			listener.guess = "the class; its connections are older than the captures, so no packet names its methods"
 		} else {
 			s.addAnonymousSend(source, current.messageType)
+			key := hostSend{source, current.messageType}
+			s.receivers[key] = append(s.receivers[key], listener)
 		}
 		return
 	}
@@ -222,7 +234,8 @@ func (s *site) sortProfiledFirst(types map[string]bool) []string {
 func (s *site) addSender(owner *host, messageType string) {
 	candidates := s.listMatchingClasses(nil, map[string]bool{messageType: true})
 	if slices.ContainsFunc(candidates, func(candidate *class) bool { return s.hasClass(owner, candidate.name) }) ||
-		len(candidates) == 0 && len(s.byHost[owner]) > 0 {
+		len(candidates) == 0 && len(s.byHost[owner]) > 0 ||
+		slices.ContainsFunc(s.byHost[owner], func(other *component) bool { return other.upstreams != nil && other.sent[messageType] }) {
 		return
 	}
 	sender := s.addComponent(owner, componentKey{})

@@ -36,7 +36,7 @@ func readTraffic(ctx context.Context, captures *capture.Directory, description *
 	reader := exchangeReader{description, description.Types(), decode.NewDecoder(description, nil).Codecs}
 	sets := make([]map[exchange]bool, len(captures.Hosts()))
 	for _, name := range captures.Hosts() {
-		result.taps = append(result.taps, &tap{name: name, paths: map[path]*pathTraffic{}})
+		result.taps = append(result.taps, &tap{name: name, paths: map[path]*pathTraffic{}, messageCounts: map[exchange]int{}})
 	}
 	err = sampleCaptures(ctx, captures, func(index int) func(int64, *packet.Packet) {
 		sets[index] = map[exchange]bool{}
@@ -48,6 +48,7 @@ func readTraffic(ctx context.Context, captures *capture.Directory, description *
 			result.taps[index].addPacket(time, path{parsed.Source.Addr(), parsed.Destination.Addr()})
 			if found, isRead := reader.readExchange(position, parsed); isRead {
 				sets[index][found] = true
+				result.taps[index].messageCounts[found]++
 			}
 		}
 	})
