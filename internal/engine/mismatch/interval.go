@@ -35,12 +35,14 @@ type profiledDelays struct {
 	localTransit quartiles
 	// stackDelay bounds what a capture adds to an interval of the profile: the way from the tap to the application, and back.
 	stackDelay int64
+	// callOverhead is the part of a profiled round trip that lies outside the handlers of both ends.
+	callOverhead int64
 }
 
 func findProfiledDelays(source *model.Model) profiledDelays {
 	d := profiledDelays{
 		byStep: map[string]quartiles{}, isConcurrent: map[string]bool{}, localTransit: newQuartiles(source.LocalTransit),
-		stackDelay: max(source.RemoteTransit.Percentile(50), minStackDelay),
+		stackDelay: max(source.RemoteTransit.Percentile(50), minStackDelay), callOverhead: 2 * source.RemoteTransit.Percentile(50),
 	}
 	// A hidden message may be a function call, or pass the same stack as a remote one, whichever it did in the profile.
 	d.localTransit.lower = 0
@@ -105,6 +107,7 @@ func (d *profiledDelays) measureInterval(run *infer.Run, index int) (measured in
 		isSequential = isSequential && !d.isConcurrent[run.Steps[index].Rule]
 		if start := &run.Steps[previous]; start.Event != nil || previous == 0 {
 			measured.rule, measured.duration, measured.canBeShort = start.Rule, last.SendTime-start.SendTime, isSequential && hasHiddenStep
+			measured.duration -= min(d.boundLibraryDelay(previous == 0), max(measured.duration-measured.profiled.median-d.stackDelay, 0))
 			return measured, isExact(start.Event)
 		}
 		if isReceived {
@@ -112,6 +115,17 @@ func (d *profiledDelays) measureInterval(run *infer.Run, index int) (measured in
 		}
 		index = previous
 	}
+}
+
+// boundLibraryDelay returns how much longer than stackDelay the libraries can take to parse the first message of an interval, and to write
+// the last. Spans leave that out, and do not show how callOverhead divides among the four ends of a call, so these two can have all of it. A
+// trigger can also wait as long again for its connection to be accepted, which the warm connections between traced services do not show.
+func (d *profiledDelays) boundLibraryDelay(startsWithTrigger bool) int64 {
+	bound := d.callOverhead
+	if startsWithTrigger {
+		bound += d.callOverhead
+	}
+	return max(bound-d.stackDelay, 0)
 }
 
 // findPredecessor returns the step at whose receipt or send the delay of the step at index begins. It returns infer.NoStep
