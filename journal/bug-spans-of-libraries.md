@@ -49,6 +49,12 @@ can be a pipeline: Redis commands whose instrumentation scope is a client with o
 pooled clients are learned as in the release. Parallel Redis calls without a scope still pay that price, and batches of SQL statements
 with a span for each remain several calls.
 
+### `span-details`
+
+A span with `db.operation.batch.size` or `pgx.batch.size` is now one call, whatever it holds (two rows of `TestSpansOfLibraries`, which failed before; no real driver was run). The rest has expected failures in
+`profile/known_issues_test.go`. A batch without such a span, and Redis calls of an unnamed client, have the same spans as parallel calls and as a pipeline; the attempts are above. A failure without any status
+would need an outcome that matches every failure, which the model lacks. That was not attempted.
+
 ## Truncated starts
 
 The time that a span spends outside its children is exact, and the mean of each reported gap is unbiased. So each activation's idle

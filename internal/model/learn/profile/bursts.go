@@ -11,7 +11,12 @@ import (
 // hasOperation reports whether the attributes of s name a statement or a request.
 func (s *span) hasOperation() bool {
 	return s.findAttribute("db.statement", "db.query.text", "db.query.summary", "db.operation", "db.operation.name", "rpc.method", typeKey) != "" ||
-		s.findAttribute(httpMethodKeys...) != ""
+		s.findAttribute(httpMethodKeys...) != "" || s.isBatch()
+}
+
+// isBatch reports whether s sends several statements at once. Its children, if any, only report their results.
+func (s *span) isBatch() bool {
+	return s.findAttribute("db.operation.batch.size", "pgx.batch.size") != ""
 }
 
 // poolSpanName matches the names of the spans that take a connection from a pool.

@@ -178,6 +178,7 @@ func (c *spanConverter) convertUnreceived() error {
 		case call.receiver == nil && !isNested:
 			c.warnings.addName("client or producer spans that are ignored because their receiver is unknown", call.span.name)
 		case call.receiver == nil:
+		case isNested && call.isOpaque && call.sender.span.isBatch() && c.resolveCall(call.sender).receiver == call.receiver:
 		case !isNested || call.isOpaque && call.span.hasOperation() || c.types.isDescribed(exchange{sender: call.span}):
 			call.markReceived()
 			selected = append(selected, call)

@@ -122,6 +122,16 @@ func TestSpansOfLibraries(t *testing.T) {
 		{"a pool that logs in", []string{"2 1 gateway client pg-pool.connect 100 3000" + store, "3 1 gateway client select 3100 4000" + statement}, "Store.Query=Rows Store.Query=Rows"},
 		{"no span has a statement", []string{"2 1 gateway client get 100 900" + store}, "Store.Query=Rows"},
 		{
+			"a batch with a span for each statement",
+			[]string{"2 1 gateway client batch~start 100 2000 db.operation.batch.size=2" + store, "3 2 gateway client insert 1800 1810" + statement, "4 2 gateway client insert 1900 1910" + statement},
+			"Store.Query=Rows",
+		},
+		{
+			"a batch in a transaction",
+			[]string{"2 1 gateway client transaction 50 2100" + store, "3 2 gateway client batch 100 2000 pgx.batch.size=2" + store, "4 3 gateway client insert 1800 1810" + statement, "5 3 gateway client insert 1900 1910" + statement},
+			"Store.Query=Rows",
+		},
+		{
 			"a client span around two queries",
 			[]string{"2 1 gateway client transaction 100 2000" + store, "3 2 gateway client select 200 900" + statement, "4 2 gateway client select 1000 1900" + statement},
 			"Store.Query=Rows Store.Query=Rows",
