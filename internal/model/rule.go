@@ -110,6 +110,10 @@ type Outcome struct {
 	Reply  string    `json:"reply"` // a reply type, TimeoutOutcome or AbortedOutcome
 	Count  int       `json:"count"`
 	Fields []Binding `json:"fields,omitempty"`
+	// SoleCount, for a failure of a call in a parallel step, counts the activations in which no other call failed. ToleratedCount counts those of
+	// them that sent no failure. Both are 0 unless the rule tolerated the failure of such a call.
+	SoleCount      int `json:"sole_count,omitempty"`
+	ToleratedCount int `json:"tolerated_count,omitempty"`
 	// Delay, for AbortedOutcome, runs from the send of the call to the abort, on the caller's clock.
 	Delay Histogram `json:"delay,omitempty"`
 }

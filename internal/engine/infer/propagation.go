@@ -259,7 +259,8 @@ func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedF
 	activation := r.steps[index].Parent
 	for earlier := activation + 1; earlier < index; earlier++ {
 		step, more := &r.steps[earlier], &r.details[earlier]
-		if step.Parent != activation || step.Recovered || more.instruction == nil || more.isConcurrentWith(&r.details[index]) {
+		if step.Parent != activation || step.Recovered || more.instruction == nil ||
+			more.isConcurrentWith(&r.details[index]) && !r.mayReactToConcurrentCall(index, earlier) {
 			continue
 		}
 		next := receivedFailure{step: r.findFailure(earlier), sender: earlier, time: step.SendTime}
@@ -310,6 +311,17 @@ func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedF
 		next.Dependence = r.library.EstimateDependence(r.details[activation].receiver.Handler, r.details[index].instruction, &earlier)
 	}
 	return receivedFailures
+}
+
+// mayReactToConcurrentCall reports whether the step at index is a reply that follows the reply to call, and that a mined rule has at the start of
+// a parallel branch. The models of earlier releases have that form for a reply at the first failure of parallel calls.
+func (r *replayer) mayReactToConcurrentCall(index, call int) bool {
+	step, instruction, reply := &r.steps[index], r.details[index].instruction, r.details[call].reply
+	return instruction.Operation == program.Reply && r.details[step.Parent].receiver.Mined &&
+		reply != NoStep && r.steps[reply].ReceiveTime <= step.SendTime &&
+		!slices.ContainsFunc(r.details[step.Parent+1:index], func(other stepDetail) bool {
+			return other.instruction != nil && other.instruction.SharesForkWith(instruction) && !other.instruction.IsConcurrentWith(instruction)
+		})
 }
 
 // leaveTogether reports whether two steps are calls of one fanout whose order the tap does not show.

@@ -289,7 +289,7 @@ func (r *replayer) linkPredecessors(step *Step, more *stepDetail) {
 		case r.steps[index].TimedOut:
 			r.waits = append(r.waits, instant{step: index, offset: earlier.instruction.Timeout.Nanoseconds()})
 			after = append(after, r.steps[index].After...)
-		case earlier.reply != NoStep:
+		case earlier.reply != NoStep && !r.isOutlastingCall(index, step):
 			r.waits = append(r.waits, instant{step: earlier.reply, received: true})
 			after = append(after, earlier.reply)
 		default:
@@ -303,6 +303,13 @@ func (r *replayer) linkPredecessors(step *Step, more *stepDetail) {
 	}
 	slices.Sort(after)
 	more.waits, step.After = r.waits[firstWait:], r.storeAfter(slices.Compact(after)...)
+}
+
+// isOutlastingCall reports whether call belongs to a fanout, and its reply was captured after step, a captured failure.
+func (r *replayer) isOutlastingCall(call int, step *Step) bool {
+	reply := r.steps[r.details[call].reply].Event
+	return r.details[call].instruction.FanoutAll && step.Failure && step.Event != nil && reply != nil &&
+		reply.Time-reply.Uncertainty > step.Event.Time+step.Event.Uncertainty
 }
 
 // storeAfter returns a copy of steps that shares its allocation with others of the run.

@@ -121,6 +121,27 @@ var controlFlowTests = []struct {
 	}},
 }
 
+func TestOnlyAFailureThatIsNotRepeatedCountsAsTolerated(t *testing.T) {
+	const steps = `[{parallel: [[{loop: {max: 2, steps: [{call: {to: A, message: Ask, timeout_ms: 5}}]}}], [{call: {to: B, message: Ask}}]]}, {reply: Done}]`
+	var f fixture
+	for route := range 30 {
+		f.startActivation(route)
+		if route%3 == 0 {
+			f.addCall("a1", 100, 9000, "Ok") // it times out, and its reply follows the retry
+			f.addCall("a1", 5200, 6000, "Ok")
+		} else {
+			f.addCall("a1", 100, 2000, "Ok")
+		}
+		f.addCall("b1", 150, 1000, []string{"Ok", "Error", "Ok"}[route%3])
+		f.addReply("Done", 6200)
+	}
+	rule := f.learnRule(t, steps)
+	retried, ignored := findStep(t, rule, 1).FindOutcome(model.TimeoutOutcome), findStep(t, rule, 2).FindOutcome("Error")
+	if retried.Count != 10 || retried.SoleCount != 0 || ignored.SoleCount != 10 || ignored.ToleratedCount != 10 {
+		t.Errorf("the outcomes are %+v and %+v, expected 10 of each, and only the second as tolerated", retried, ignored)
+	}
+}
+
 func TestControlFlow(t *testing.T) {
 	for _, test := range controlFlowTests {
 		t.Run(test.name, func(t *testing.T) {

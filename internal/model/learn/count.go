@@ -26,6 +26,7 @@ func (b *builder) countRule(rule *model.Rule) []align.Path {
 		countStartGaps(path, branches)
 	}
 	setLongestWaits(paths)
+	countSoleFailures(paths)
 	if b.types[rule.Trigger].Kind == wire.KindTimer {
 		lastFirings := map[*profile.Endpoint]int64{}
 		for _, timer := range triggers { // timers are roots, so they are in time order

@@ -29,6 +29,7 @@ func (b *builder) addUnprofiledPaths() (proxies []handler) {
 			if len(b.activations[getRuleKey(rule)]) == 0 {
 				rule.Steps = append(rule.Steps, makeReplyChoice(replies.listPlausible(key, false))...)
 			}
+			b.addEarlyExits(rule, replies.listPlausible(key, true))
 			b.addFailureExits(rule, replies.listPlausible(key, true), reports[rule.Class])
 		}
 	}
@@ -134,6 +135,29 @@ func (b *builder) addFailureExits(rule *model.Rule, failures []string, reports [
 			}
 			exit = append(exit, model.Step{Operation: model.Return})
 			rule.Steps = slices.Insert(rule.Steps, index, mine.MakeOptional(exit...))
+		}
+	}
+}
+
+// addEarlyExits lets a mined handler fail directly after each of its parallel calls that never failed in the profile, without awaiting the
+// others. It adds none to a parallel step that the profile shows to await them before it fails.
+func (b *builder) addEarlyExits(rule *model.Rule, failures []string) {
+	failed := b.listFailedCalls(rule)
+	isCall := func(step *model.Step) bool { return step.Operation == model.Call }
+	hasFailed := func(step *model.Step) bool { return failed[handler{step.To, step.Message}] || len(step.Cases) > 0 }
+	isReply := func(step *model.Step) bool { return step.Operation == model.Reply }
+	for index := range findFinalReply(rule.Steps) {
+		for fork := range model.WalkSteps(rule.Steps[index : index+1]) {
+			steps := slices.Concat(fork.Branches...)
+			if fork.Operation != model.Parallel || len(failures) == 0 || containsStep(steps, hasFailed) && !containsStep(steps, isReply) {
+				continue
+			}
+			branches := slices.DeleteFunc(slices.Clone(fork.Branches), func(branch []model.Step) bool { return !containsStep(branch, isCall) })
+			for position, branch := range fork.Branches {
+				if len(branches) > 1 && containsStep(branch, isCall) && !containsStep(branch, hasFailed) && !containsStep(branch, isReply) {
+					fork.Branches[position] = append(branch, mine.MakeOptional(append(makeReplyChoice(failures), model.Step{Operation: model.Return})...))
+				}
+			}
 		}
 	}
 }

@@ -347,6 +347,7 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 	if last := b.Window.Events[first].lastAnswered; last != assign.None && !assumesTimeouts {
 		first, limit = last, b.Window.Events[last].Next
 	}
+	earlyFailure := b.findEarlyFailure(s, label)
 	for member := first; member != limit; member = b.Window.Events[member].Next {
 		event := &b.Window.Events[member]
 		outcome := b.Window.FindOutcome(event, call, label.Latest)
@@ -355,6 +356,8 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 			label.Outcome = program.Timeout
 		}
 		switch {
+		case earlyFailure != nil && b.outlastsReply(event):
+			continue
 		case assumesTimeouts && (event.Partner == assign.None || b.Window.Events[event.Partner].Time > label.Latest):
 			b.expireWithin(s, call, &call.AssumedTimeouts[0], event.Time, label.Latest)
 			end = s.clock
@@ -383,7 +386,11 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 			end = s.clock
 		}
 	}
-	s.clock = end
+	if s.clock = end; earlyFailure != nil {
+		s.clock = clock{{b.Trie.AfterInbound, earlyFailure.Time, earlyFailure.Uncertainty}}
+		s.addScore(earlyExitScore)
+		return true
+	}
 	return !s.bounded || end[0].anchor-2*end[0].uncertainty <= b.deadline
 }
 

@@ -21,6 +21,7 @@ func (l *Label) FindCall() int32 {
 // awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
 func (b *Builder) awaitReply(at *sendInstruction, s *state, label *Label, result []state) []state {
 	call := &b.Window.Events[label.FindCall()]
+	result = b.addUnawaitedCall(at.instruction, s, label, result)
 	reply := &noReply
 	if call.Partner != assign.None {
 		reply = &b.Window.Events[call.Partner]

@@ -3,6 +3,7 @@ package lattice
 import (
 	"slices"
 
+	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
@@ -280,13 +281,27 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 	return b.mergeStates(states)
 }
 
+// executeParallel executes a fork. The run's reply bounds its branches unless one of them sends that, so the two are searched separately.
 func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, states []state) []state {
-	for index := range states {
-		states[index].bounded = states[index].bounded && !instruction.Replies
+	var exited []state
+	if instruction.ExitsAtFailure && b.showsFailure && (f.call != nil || b.reply != assign.None && !b.Window.Events[b.reply].IsSuccess) {
+		exited = keepStates(b.copyStates(states, 0), func(s *state) bool { return s.bounded })
+		for index := range exited {
+			exited[index].bounded = false
+		}
+		exited = keepStates(b.executeBranches(f, instruction, exited), func(s *state) bool { return s.replied })
 	}
+	for index := range states {
+		states[index].bounded = states[index].bounded && (!instruction.Replies || instruction.ExitsAtFailure)
+	}
+	states = b.executeBranches(f, instruction, states)
+	return b.concatenateStates(exited, b.concatenateStates(b.exitUnprofiled(f, states), states))
+}
+
+func (b *Builder) executeBranches(f *frame, instruction *program.Instruction, states []state) []state {
 	b.beginFork(states)
 	for branch, block := range instruction.Branches {
 		states = b.endBranch(b.executeBlock(f, block, states), branch == len(instruction.Branches)-1, false)
 	}
-	return b.concatenateStates(b.exitUnprofiled(f, states), states)
+	return states
 }

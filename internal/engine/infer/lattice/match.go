@@ -131,8 +131,11 @@ func (b *Builder) rankMatch(s *state, found match) {
 	}
 }
 
-// endsBeforeDeadline reports whether a call can end, by its reply or its timeout, before the run's reply.
+// endsBeforeDeadline reports whether a call can end, by its reply or its timeout, before the run's reply, or need not.
 func (b *Builder) endsBeforeDeadline(call *Event, instruction *program.Instruction) bool {
+	if b.mayLeaveCallsOpen(instruction) {
+		return true
+	}
 	if instruction.Timeout > 0 && call.Time-call.Uncertainty+instruction.Timeout-findTimeoutSlack(instruction) <= b.deadline {
 		return true
 	}

@@ -148,7 +148,7 @@ func (b *Builder) sendToAll(f *frame, instruction *program.Instruction, states [
 		waitAll(states, instruction.Spread)
 		states = b.endBranch(b.sendHidden(f, instruction, receiver, states), index == len(targets.Hidden)-1, true)
 	}
-	return states
+	return b.endEarlyFanout(states)
 }
 
 func (b *Builder) executeCases(f *frame, instruction *program.Instruction, states []state) []state {

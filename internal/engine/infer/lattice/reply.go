@@ -41,13 +41,17 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, replyT
 	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
 	result, unreplied := b.allocateStates(), b.allocateStates()
 	for index := range states {
-		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
+		s := &states[index]
+		isInTime := reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder)
+		if isInTime {
 			found := match{state: int32(index), timing: b.scoreReplyTime(f, s, reply)}
 			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, bindings, reply)
 			b.ranking = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))})
 			b.matches = append(b.matches, found)
-		} else if reply.Origin == wire.Lost {
-			unreplied = append(unreplied, *s) // a later loss holds the reply
+		}
+		// A later loss holds the reply, or a later branch of the fork has failed first.
+		if !isInTime && reply.Origin == wire.Lost || s.fork != 0 && s.failed && instruction.Failure && instruction.HasConcurrentReply {
+			unreplied = append(unreplied, *s)
 		}
 	}
 	excess := b.findExcess(states)

@@ -42,6 +42,8 @@ type variables struct {
 	bounded bool
 	// sentBurst: one edge has sent the current fanout to all its remote peers.
 	sentBurst bool
+	// hasUnawaitedCall: a call of the current fanout outlasts the run's reply, so another must fail.
+	hasUnawaitedCall bool
 	// isDeferred: the thread waits in a queue before its next message.
 	isDeferred  bool
 	matchedCase int32 // 1 + the first case that the outcomes of the current call match; 0 is none

@@ -190,3 +190,6 @@ const (
 	backlogPerMessage = 100 * delay.Microsecond
 	maxBacklogCount   = 500
 )
+
+// earlyExitScore is the log probability that a handler fails at the first failure of a fanout, without awaiting the other calls.
+const earlyExitScore = -2 * logspace.Bit

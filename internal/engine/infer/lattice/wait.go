@@ -43,9 +43,20 @@ func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event
 		return false // only an estimated time suggests it
 	}
 	if wait := b.deadline - b.reorder - call.Time; instruction.Timeout == 0 || wait < instruction.Timeout {
-		return isSearched && (call.IsConnectionAttempt() || wait > instruction.CalleeDuration)
+		return isSearched && (call.IsConnectionAttempt() || wait > instruction.CalleeDuration) ||
+			(isSearched || instruction.Timeout > 0) && wait > 0 && b.estimateSpentDeadline(instruction, call.Time) > 0
 	}
 	return false
+}
+
+// estimateSpentDeadline returns the probability that the run's failure reply is due to a deadline of the whole request. Its calls share that,
+// so the one that is open then expires after any wait, however short.
+func (b *Builder) estimateSpentDeadline(call *program.Instruction, sendTime delay.Ticks) float64 {
+	if !b.hasFailureReply() || b.trigger == assign.None || b.Window.Events[b.trigger].Handler < 0 {
+		return 0
+	}
+	trigger := &b.Window.Events[b.trigger]
+	return b.Window.Host.Programs[trigger.Handler].EstimateDeadline(call, sendTime-trigger.Time, b.Window.Events[b.reply].Time-trigger.Time)
 }
 
 // assumeTimeout ends call by a timeout that the model lacks, at any time before its reply and that of the run.
@@ -70,7 +81,11 @@ func (b *Builder) findLatestExpiry(s *state, call *Event) delay.Ticks {
 func (b *Builder) expireWithin(s *state, call *program.Instruction, outcome *program.Outcome, start, end delay.Ticks) {
 	b.waitWithin(&s.registers, start, end)
 	if !s.hasAssumedTimeout { // concurrent calls and retries usually have one timeout
-		s.addScore(logspace.Log(call.EstimateExpiry(end - start)))
+		probability := call.EstimateExpiry(end - start)
+		if s.bounded && end == b.findWaitLimit(&s.registers) {
+			probability = max(probability, b.estimateSpentDeadline(call, start))
+		}
+		s.addScore(logspace.Log(probability))
 		if s.bounded && !b.hasFailureReply() {
 			s.addScore(toleratedTimeoutScore)
 		}

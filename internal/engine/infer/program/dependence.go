@@ -1,6 +1,7 @@
 package program
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -192,6 +193,9 @@ func (l *Library) EstimateDependence(handler *Handler, failure *Instruction, ear
 	}
 	baseline := l.countBaseline(handler, guards)
 	after, hasRecoveries := l.countAfter(earlier, guards)
+	if sole, isCounted := handler.countSoleFailures(earlier); isCounted && !earlier.Instruction.SharesForkWith(failure) {
+		after, hasRecoveries = sole, false
+	}
 	toleratedCount := after.total - after.passed
 	if hasRecoveries {
 		// A recovered failure says nothing, whether or not the handler then failed by itself.
@@ -210,6 +214,30 @@ func (l *Library) EstimateDependence(handler *Handler, failure *Instruction, ear
 		baseline = l.countOwnFailures(handler, failure.Type)
 	}
 	return estimateExcess(baseline, tally{after.passed, after.passed + toleratedCount})
+}
+
+// countSoleFailures returns the tally of the activations in which only the call of earlier failed: with the same outcome, or else with any. A call that
+// never failed alone is taken to be like the mandatory ones beside it. isCounted is false unless the model has such tallies for its parallel step.
+func (h *Handler) countSoleFailures(earlier *EarlierFailure) (result tally, isCounted bool) {
+	call := earlier.Instruction
+	if outcome := call.FindOutcome(earlier.Outcome); outcome != nil && outcome.soleFailures.total > 0 {
+		return outcome.soleFailures, true
+	}
+	var mandatory tally
+	for _, other := range h.Messages {
+		for _, outcome := range other.Outcomes {
+			counted := outcome.soleFailures
+			if counted.total == 0 || call.Operation != Call || !other.SharesForkWith(call) {
+				continue
+			}
+			if isCounted = true; other == call {
+				result = tally{result.passed + counted.passed, result.total + counted.total}
+			} else if counted.passed == counted.total {
+				mandatory = tally{mandatory.passed + counted.passed, mandatory.total + counted.total}
+			}
+		}
+	}
+	return cmp.Or(result, mandatory), isCounted
 }
 
 // isFallback reports whether call, which lies in a case of first, is another call whose success can spare h a failure.

@@ -141,7 +141,7 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 		if instruction.Operation <= Reply {
 			l.compileMessage(handler, step, instruction)
 		}
-		followsFailure := handler.hasUnhandledFailure
+		followsFailure, firstInnerMessage := handler.hasUnhandledFailure, len(handler.Messages)
 		for branch, steps := range step.Branches {
 			firstMessage := len(handler.Messages)
 			instruction.Branches = append(instruction.Branches, l.compileBlock(handler, steps))
@@ -155,6 +155,9 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 		instruction.Replies = instruction.Operation == Reply || slices.ContainsFunc(instruction.Branches, func(branch []Instruction) bool {
 			return slices.ContainsFunc(branch, func(inner Instruction) bool { return inner.Replies })
 		})
+		if instruction.Operation == Parallel && instruction.Replies {
+			markEarlyReplies(instruction, handler.Messages[firstInnerMessage:])
+		}
 		if instruction.Operation == Choice || instruction.Operation == Loop {
 			l.compileDecisions(handler, step, instruction, followsFailure)
 		}
@@ -163,6 +166,19 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 		}
 	}
 	return block
+}
+
+// markEarlyReplies sets ExitsAtFailure of fork, and HasConcurrentReply of its messages.
+func markEarlyReplies(fork *Instruction, messages []*Instruction) {
+	fork.ExitsAtFailure = true
+	for index, message := range messages {
+		if message.Operation == Reply {
+			fork.ExitsAtFailure = fork.ExitsAtFailure && message.Failure
+			message.HasConcurrentReply = slices.ContainsFunc(messages[index+1:], func(later *Instruction) bool {
+				return later.Operation == Reply && later.IsConcurrentWith(message)
+			})
+		}
+	}
 }
 
 func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction *Instruction) {

@@ -22,6 +22,8 @@ type Outcome struct {
 	ValueFailureShare float64
 	// Delay, for Aborted, runs from the send of the call. It is nil unless the profile shows it.
 	Delay *delay.Delay
+	// soleFailures tallies the activations in which only this call failed, and those that then sent a failure. See model.Outcome.SoleCount.
+	soleFailures tally
 }
 
 // FindOutcome returns the outcome with the given type, or nil.
@@ -48,6 +50,7 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 			Case:     slices.IndexFunc(step.Cases, func(c model.Case) bool { return c.When == outcome.Reply }),
 			Bindings: l.compileBindings(reply, outcome.Fields),
 		}
+		compiled.soleFailures = tally{float64(outcome.SoleCount - outcome.ToleratedCount), float64(outcome.SoleCount)}
 		compiled.IsUnprofiled = compiled.Failure && outcome.Count == 0 && !handler.IsStated
 		if reply == Aborted && len(outcome.Delay) > 0 {
 			compiled.Delay = delay.NewDelay(delay.Smooth(outcome.Delay))

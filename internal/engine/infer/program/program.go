@@ -70,6 +70,9 @@ type Instruction struct {
 	FanoutAll bool
 	Failure   bool // the message type is a failure
 	Replies   bool // it is a Reply, or one of its branches holds one
+	// ExitsAtFailure: it is a Parallel whose replies are all failures. HasConcurrentReply: it is a Reply, and a later branch
+	// of a Parallel around it holds another.
+	ExitsAtFailure, HasConcurrentReply bool
 	// IsReaction: the message is a failure in a branch that seems to be taken only after another failure.
 	IsReaction bool
 	IsProfiled bool // the profile has the message

@@ -45,6 +45,10 @@ const (
 	minedTimeoutProbability    = 0.8
 	unstatedTimeoutProbability = 0.2
 	earlyTimeoutProbability    = 1.0 / 2048
+	// sharedDeadlineProbability is the probability that the calls of a request share its deadline. That matches a stated timeout within
+	// 1/deadlineToleranceDivisor of it.
+	sharedDeadlineProbability = 0.25
+	deadlineToleranceDivisor  = 32
 	// misattributedTimeoutProbability is the probability that a call expires before the timeout that production has revealed for it.
 	misattributedTimeoutProbability = 1.0 / 32
 	// A call is overdue after overdueFactor times its usual duration, plus minTimeout.

@@ -41,6 +41,24 @@ func (i *Instruction) EstimateExpiry(wait delay.Ticks) float64 {
 	return max(float64(probability*(float64(wait)-completed))/(float64(wait)+completed+float64(2*minTimeout)), earlyTimeoutProbability)
 }
 
+// EstimateDeadline returns the probability that call expires by a deadline of the request of h. The call was sent spent after that request, which failed
+// after elapsed.
+func (h *Handler) EstimateDeadline(call *Instruction, spent, elapsed delay.Ticks) float64 {
+	switch {
+	case call.Timeout > 0:
+		// A known timeout is the whole deadline. In a hidden callee, that of an enclosing call fires at the same time, and explains the failure.
+		tolerance := call.Timeout / deadlineToleranceDivisor
+		if spent > 2*tolerance && max(elapsed-call.Timeout, call.Timeout-elapsed) < tolerance && slices.Contains(h.Messages, call) {
+			return sharedDeadlineProbability
+		}
+	case call.IsMined && spent > h.Duration && h.IsOverdue(elapsed):
+		return sharedDeadlineProbability
+	case call.IsMined && elapsed > h.Duration:
+		return earlyTimeoutProbability
+	}
+	return 0
+}
+
 // AwaitsOnly reports whether h has a call of callType, and waits for no other call at the same time.
 func (h *Handler) AwaitsOnly(callType wire.TypeIndex) bool {
 	return slices.ContainsFunc(h.Messages, func(call *Instruction) bool {

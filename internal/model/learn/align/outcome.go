@@ -48,6 +48,31 @@ func (e *Execution) FindOutcome(call *profile.Message) Outcome {
 	return Outcome{model.TimeoutOutcome, expiry}
 }
 
+// FindEarlyFailure returns the first failure among the calls of e if their activation sent a failure reply after it, and before another of
+// them ended. Otherwise its Name is empty.
+func (e *Execution) FindEarlyFailure(trigger *profile.Message) (failure Outcome) {
+	if len(e.Messages) < 2 || trigger.Reply == nil || !trigger.Reply.Failure {
+		return Outcome{}
+	}
+	isOutlasted := false
+	for _, call := range e.Messages {
+		if current := e.FindOutcome(call); current.Name == "" || current.Time > trigger.Reply.SendTime {
+			isOutlasted = true
+		} else if current.IsFailure(call) && !e.AssumesAbort {
+			failure = chooseEarlier(failure, current)
+		}
+	}
+	if !isOutlasted {
+		return Outcome{}
+	}
+	return failure
+}
+
+// IsFailure reports whether o, the outcome of call, is a failure reply, a timeout or an abort.
+func (o Outcome) IsFailure(call *profile.Message) bool {
+	return o.Name != "" && (!model.IsReplyOutcome(o.Name) || call.Reply.Failure)
+}
+
 // computeEarliestExpiry returns the shortest time that can pass for timeout: a real timer is inexact, and
 // may start before the send.
 func computeEarliestExpiry(timeout int64) int64 { return timeout - timeout/8 }
@@ -118,7 +143,7 @@ func (p *parser) parseOutcomes(execution Execution, state thread, next func(thre
 			state.stopped, execution.Timeout = true, NoTimeout
 			continue
 		}
-		if !model.IsReplyOutcome(current.Name) || call.Reply.Failure {
+		if current.IsFailure(call) {
 			failure = chooseEarlier(failure, current)
 		}
 		if current.Time >= last.Time {
@@ -127,6 +152,9 @@ func (p *parser) parseOutcomes(execution Execution, state thread, next func(thre
 		if index := slices.IndexFunc(step.Cases, func(c model.Case) bool { return c.When == current.Name }); index >= 0 {
 			caseIndex = min(caseIndex, index)
 		}
+	}
+	if early := execution.FindEarlyFailure(p.trigger); early.Name != "" && p.rule.Mined {
+		last, state.stopped = early, false
 	}
 	state.time, state.previous = max(state.time, last.Time), last.Name
 	if failure.Name != "" {

@@ -45,6 +45,10 @@ type action struct {
 	label      label
 	start, end int64
 	outcomes   []string // of its calls
+	// hasFailed: a call of it ended with a failure. isAbandoned: one ended without a reply, and not at its timeout.
+	hasFailed, isAbandoned bool
+	// exit is how the activation ended in reaction to this call, without awaiting the concurrent ones. See moveEarlyExits.
+	exit []action
 }
 
 // listActions converts each activation into actions sorted by start, and fills m.steps and m.failures.
@@ -92,13 +96,18 @@ func makeAction(trigger *profile.Message, group []*profile.Message, timeout int6
 	if group[0].Kind != wire.KindCall {
 		return result
 	}
-	execution := align.Execution{Step: &model.Step{Timeout: timeout}, Timeout: cmp.Or(timeout, align.NoTimeout)}
+	execution := align.Execution{Step: &model.Step{Timeout: timeout}, Timeout: cmp.Or(timeout, align.NoTimeout), Messages: group}
 	for _, call := range group {
 		execution.AssumesAbort = isLikelyAborted(trigger, call, timeout)
 		if outcome := execution.FindOutcome(call); outcome.Name != "" {
 			result.end = max(result.end, outcome.Time)
 			result.outcomes = append(result.outcomes, outcome.Name)
+			result.hasFailed = result.hasFailed || outcome.IsFailure(call)
+			result.isAbandoned = result.isAbandoned || outcome.Name == model.AbortedOutcome
 		}
+	}
+	if early := execution.FindEarlyFailure(trigger); early.Name != "" {
+		result.end = early.Time
 	}
 	return result
 }
@@ -189,6 +198,7 @@ func (m *miner) splitExits(sequences [][]action) []*cursor {
 		}
 		cursors[position] = &cursor{actions: actions[:split], exit: actions[split:]}
 	}
+	m.moveEarlyExits(sequences, cursors, usualLabels)
 	return cursors
 }
 

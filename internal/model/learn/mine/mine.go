@@ -225,6 +225,9 @@ func (m *miner) mineBlock(b block, cursors []*cursor, s scope) model.Step {
 	step := m.steps[cursors[0].actions[0].label]
 	outcomes := map[*cursor][]string{}
 	for _, c := range cursors {
+		if exit := c.actions[0].exit; exit != nil {
+			c.exit = exit
+		}
 		outcomes[c], c.actions = c.actions[0].outcomes, c.actions[1:]
 	}
 	step.Cases = m.mineCases(cursors, outcomes, s)

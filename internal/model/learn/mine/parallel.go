@@ -148,7 +148,12 @@ func (m *miner) mineParallel(labels labelSet, cursors []*cursor, s scope) model.
 				return branches[a.label] != branch
 			})}
 		}
-		step.Branches = append(step.Branches, m.mineSequence(projections, s.enterBlock()))
+		inner := s.enterBlock()
+		inner.isFinal = true // for action.exit
+		step.Branches = append(step.Branches, m.mineSequence(projections, inner))
+		for index, projection := range projections {
+			cursors[index].returned = cursors[index].returned || projection.returned
+		}
 	}
 	for index, c := range cursors {
 		c.actions = c.actions[len(prefixes[index]):]

@@ -1,0 +1,64 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/program"
+)
+
+// A handler can fail at the first failure of a fanout, and leave its other calls open. Only a run whose captured reply is a failure has these paths.
+
+// mayLeaveCallsOpen reports whether call is a fanout that the run need not await. A structure states that it does.
+func (b *Builder) mayLeaveCallsOpen(call *program.Instruction) bool {
+	return call.FanoutAll && call.IsMined && b.hasFailureReply()
+}
+
+// outlastsReply reports whether call is open when the run replies.
+func (b *Builder) outlastsReply(call *Event) bool {
+	return call.Partner == assign.None || b.Window.Events[call.Partner].Time > b.Window.Events[b.reply].Time
+}
+
+// findEarlyFailure returns the first failure reply to the burst of label that the run's own failure reply directly follows while another call of the
+// burst is open, as with Promise.all. Otherwise it returns nil.
+func (b *Builder) findEarlyFailure(s *state, label *Label) (failure *Event) {
+	if !s.bounded || !b.mayLeaveCallsOpen(label.Instruction) {
+		return nil
+	}
+	isOutlasted, replyTime := false, b.Window.Events[b.reply].Time
+	for member := label.Event; member != assign.None; member = b.Window.Events[member].Next {
+		call := &b.Window.Events[member]
+		if b.outlastsReply(call) {
+			isOutlasted = true
+		} else if reply := &b.Window.Events[call.Partner]; reply.IsFailure && reply.Time > replyTime-maxReorder && (failure == nil || reply.Time < failure.Time) {
+			failure = reply
+		}
+	}
+	if !isOutlasted {
+		return nil
+	}
+	return failure
+}
+
+// addUnawaitedCall appends the state in which the run does not await the call of label, if that is of a fanout and outlasts its failure reply.
+func (b *Builder) addUnawaitedCall(call *program.Instruction, s *state, label *Label, result []state) []state {
+	if !b.mayLeaveCallsOpen(call) || s.fork == 0 || !s.bounded || !b.outlastsReply(&b.Window.Events[label.FindCall()]) {
+		return result
+	}
+	unawaited := *s
+	if !s.hasUnawaitedCall {
+		unawaited.addScore(earlyExitScore)
+	}
+	unawaited.hasUnawaitedCall = true
+	return b.addSuccessor(result, &unawaited, label.Event, new(*label))
+}
+
+// endEarlyFanout drops the states that have left a call of their fanout open although none of its calls has failed.
+func (b *Builder) endEarlyFanout(states []state) []state {
+	if !b.hasFailureReply() {
+		return states
+	}
+	return keepStates(states, func(s *state) bool {
+		isKept := !s.hasUnawaitedCall || b.Window.Library.IsFailureOutcome(s.previous)
+		s.hasUnawaitedCall = false
+		return isKept
+	})
+}

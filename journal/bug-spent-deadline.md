@@ -1,0 +1,31 @@
+# A spent deadline made the caller the certain cause
+
+**Found by** an independent tester (a model) of the clients and connectors: `clients-spent-deadline-blames-healthy-hosts`. This entry covers its causes, not its incidents.
+
+**How it showed.** Two successive calls share a deadline of 300 ms. The first takes 270 ms, so the second expires after 30 ms. The gateway's reply was its own origin, at 0.99 for 91 of 92 requests,
+and for 92 of 96 with a structure.
+
+**Cause.** A call could time out only after its stated timeout, or after longer than it usually takes. The time that the request had already spent did not count.
+
+**Fix.** `Handler.EstimateDeadline` gives a call that is open at a failure reply a probability of expiring by the request's deadline:
+
+| call | probability |
+|---|--:|
+| Mined, sent after the handler's usual duration, and the request is overdue | 1/4 |
+| Mined, and the request has only taken longer than usual | 1/2048 |
+| With a known timeout, sent late by the request's own handler, and the request fails at that timeout | 1/4 |
+
+The timeout of the second call is now the cause of 92 of 92 and 96 of 96 requests (85 and 94 at 0.99). That needs no new model.
+
+| attempt | result |
+|---|---|
+| The path alone, at 1/2048 | Right causes, but 45 of 92 below 0.8. In the trace that I read, the slow first call was also taken to have timed out. |
+| Any stated call of a request that took longer than usual | The gate's storm (random, seeds 101 to 103) had 6 wrong confident causes instead of 1. |
+| Only within 1/32 of the stated timeout, and for late calls | 3. |
+| **Also only for the calls of the request's own handler** | 1. An enclosing call with an equal timeout fires at the same time. |
+
+The caller's close would be direct evidence, but the solver's events lack it, and `Promise.race` sends none.
+
+**Test.** `TestLastCallUnderASpentDeadlineTimesOut` failed before in all four of its forms.
+
+**Left.** The cause is the expired call, and not the slow one that succeeded. A deadline that expires in a hidden call, or that differs from the stated timeout, is not recognized.
