@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -198,12 +199,16 @@ func (t indexContext) writeAndCount(ctx context.Context, content *index.Content)
 	return nil
 }
 
-// countCauses returns the causes of a stored block, and none if it cannot be read.
+// countCauses returns the causes of a stored block, and none if it cannot be read. It omits the unresolved ones while the block lacks
+// entries, since their findings will count under other causes.
 func (t indexContext) countCauses(ctx context.Context, block index.Block) map[Cause]index.CauseCount {
 	counts := map[Cause]index.CauseCount{}
 	tally, err := t.store.ScanBlocks(ctx, &index.Scan{Span: block.Range(), BucketLength: index.BlockLength}, []index.Block{block})
 	if err == nil {
 		addCauses(counts, t.store.Model, tally)
+	}
+	if stored, err := t.store.ReadDependencies(block); err == nil && timeline.HasReason(stored.Missing, NotIndexed) {
+		maps.DeleteFunc(counts, func(cause Cause, _ index.CauseCount) bool { return cause.Unresolved })
 	}
 	return counts
 }

@@ -208,7 +208,7 @@ func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostInd
 	switch {
 	case isNearExpiry && isStored:
 		a.addExpired(ctx, host)
-	case a.IsPresolving && a.class.isBackground() && (a.isInBacklog(name) || a.class == background && isSaturated(a.session)):
+	case a.IsPresolving && a.class.isBackground() && (a.isInBacklog(name) || isSaturated(a.session) && (a.class == background || isPreliminary(a.entries[host], a.slot))):
 		a.awaited = append(a.awaited, host)
 	case !a.IsPresolving || a.updatable[host] != nil || !a.probe.hasCapture(name, span):
 		a.computable = append(a.computable, host)
@@ -276,7 +276,7 @@ func (t indexContext) computeEntry(
 	return data, nil
 }
 
-// storePreliminaryEntry stores that of slot, unless the slot has an entry of the present captures.
+// storePreliminaryEntry stores that of slot, unless the slot has a whole entry of the present captures.
 func (t indexContext) storePreliminaryEntry(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) error {
 	var entry *index.Entry
 	provenance, err := session.Derive(ctx, host, slot, func(ctx context.Context, source query.Derivation) (err error) {
@@ -288,7 +288,7 @@ func (t indexContext) storePreliminaryEntry(ctx context.Context, session *query.
 	}
 	entry.Provenance, entry.Reach = provenance.Encoded, provenance.Reach
 	data, _ := t.Entries.Get(t.getEntryKey(host, slot))
-	if header, err := index.DecodeEntryHeader(data, slot); err != nil || !hasCurrentProvenance(session.Engine(), header, slot) {
+	if header, err := index.DecodeEntryHeader(data, slot); err != nil || header.IsPreliminary() || !hasCurrentProvenance(session.Engine(), header, slot) {
 		t.Entries.Put(t.getEntryKey(host, slot), index.EncodeEntry(entry, slot))
 	}
 	return nil

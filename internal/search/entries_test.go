@@ -78,11 +78,12 @@ func (n *changingNode) ListExpired(_ context.Context, _ string, span timeline.Ra
 // presolvingFixture is a presolving node whose presolver has not run.
 type presolvingFixture struct {
 	*Service
-	node     *changingNode
-	entries  *countedEntries
-	eager    *Service // has the whole index
-	expected *Result
-	block    index.Block
+	node      *changingNode
+	entries   *countedEntries
+	eager     *Service // has the whole index
+	resources *query.Resources
+	expected  *Result
+	block     index.Block
 }
 
 func newPresolvingFixture(t *testing.T) *presolvingFixture {
@@ -94,7 +95,8 @@ func newWorkloadFixture(t *testing.T, options scenario.Options) *presolvingFixtu
 	f := &presolvingFixture{eager: eager, expected: searchAllPages(t, eager, Request{}), entries: &countedEntries{memoryEntries: newMemoryEntries()}}
 	f.node = &changingNode{FileNode: new(*files)}
 	f.block = index.BlockAt(int64(f.expected.Start))
-	f.node.Engine = w.NewEngine(t, w.Captures, query.Options{History: f.node, Records: &memoryRecords{}})
+	f.resources = query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
+	f.node.Engine = w.NewEngine(t, w.Captures, query.Options{Resources: f.resources, History: f.node, Records: &memoryRecords{}})
 	f.Service = NewService(t.Context(), f.node, Options{Directory: t.TempDir(), Entries: f.entries, IsPresolving: true})
 	t.Cleanup(f.Close)
 	return f

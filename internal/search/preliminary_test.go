@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -81,6 +82,51 @@ func TestDeltasAloneGiveEveryFailureMessage(t *testing.T) {
 		}
 	}
 	f.checkSearch(t)
+}
+
+func TestPreliminaryEntryUsesStoredDecisionsAndSolvesNoOthers(t *testing.T) {
+	t.Parallel()
+	f := newWorkloadFixture(t, smallStorm)
+	const solvedHostCount = 3
+	f.presolveSlots(func(session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
+		if host < solvedHostCount && slot != timeline.SlotAt(int64(f.expected.Start))+2 {
+			testutil.NoError(t, session.StoreSlot(t.Context(), host, slot, query.Decisions))
+		}
+	})
+	before := f.resources.CheckedMessageCount.Load()
+	f.indexSlots(t, skipAll)
+	if after := f.resources.CheckedMessageCount.Load(); before == 0 || after != before {
+		t.Errorf("the solved tiles had %d messages before the entries and %d after, expected equal positive counts", before, after)
+	}
+	f.buildBlocks(t)
+	_, result := scanSpan(t, f.Service, timeline.Range{Start: int64(f.expected.Start), End: int64(f.expected.End)})
+	causes, resolvedCount := map[string]Cause{}, 0
+	for _, finding := range f.expected.Findings {
+		if finding.Kind == index.Failure.String() {
+			causes[finding.Trace] = finding.Cause.Cause
+		}
+	}
+	for _, finding := range result.Findings {
+		if finding.Kind == index.Failure.String() && !finding.Cause.Unresolved {
+			if resolvedCount++; finding.Cause.Cause != causes[finding.Trace] {
+				t.Errorf("finding %s has the cause %+v, expected %+v", finding.Trace, finding.Cause.Cause, causes[finding.Trace])
+			}
+		}
+	}
+	if resolvedCount == 0 {
+		t.Error("no failure has a resolved cause")
+	}
+}
+
+func TestPreliminaryCausesAreNotCounted(t *testing.T) {
+	t.Parallel()
+	f := newWorkloadFixture(t, smallStorm)
+	builder := indexContext{f.Service, f.getStore(f.node.Engine.Model()), background}
+	f.indexSlots(t, skipAll)
+	f.buildBlock(t, background, 0)
+	if counts := builder.countCauses(t.Context(), f.block); slices.ContainsFunc(slices.Collect(maps.Keys(counts)), func(cause Cause) bool { return cause.Unresolved }) {
+		t.Errorf("the counted causes are %v, expected no unresolved one", counts)
+	}
 }
 
 func TestCompleteResultDoesNotDependOnAPreliminaryEntry(t *testing.T) {

@@ -59,6 +59,9 @@ func (b *blockResult[T]) Size() int { return b.value.Size() }
 
 // loadBlockResult returns the cached result of compute, which reads through its own reader. A backlog is also stored.
 func loadBlockResult[T sized](r *hostReader, key resultKey, compute func(*hostReader) (T, error)) (value T, err error) {
+	if r.unsolved != nil && r.findValid(key) == nil { // compute solves drafts
+		return value, ErrUnsolved
+	}
 	computeWithMissing := func(inner tileLoader) (sized, error) {
 		reader := inner.newHostReader(r.host)
 		reader.witness = assumedLoss{} // a callWitness reads runs, which can need this result

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
@@ -35,9 +36,27 @@ func (d Derivation) FindReply(_ context.Context, _ deployment.HostIndex, call *w
 	return d.reader.getLedger().FindReply(call)
 }
 
-// FindReplyWithoutWitness is FindReply from the connection of call alone. It solves no tile, and can differ for a reply that is lost.
-func (d Derivation) FindReplyWithoutWitness(call *wire.Event) (ledger.Lookup, error) {
-	return d.reader.getLedger().Fork(nil).FindReply(call)
+// ErrUnsolved says that a result of WithoutSolving needs a tile whose decisions this process lacks.
+var ErrUnsolved = errors.New("the decisions of a tile are absent")
+
+// WithoutSolving returns a Derivation that reads the decisions of no other host, and returns ErrUnsolved instead of solving a tile.
+// It judges a lost reply by its connection alone, so its results can differ from those of d.
+func (d Derivation) WithoutSolving() Derivation {
+	reader := d.reader.tileLoader.newHostReader(d.reader.host)
+	reader.witness, reader.unsolved = assumedLoss{}, map[timeline.Tile]bool{}
+	return Derivation{reader}
+}
+
+// checkSolved returns ErrUnsolved if r may not solve tile, and would have to.
+func (r *hostReader) checkSolved(tile timeline.Tile) error {
+	if r.unsolved == nil {
+		return nil
+	}
+	if r.unsolved[tile] || r.engine.records == nil || r.ignoresDecisions || r.findRecord(TileKey{r.host, tile, Decisions}) == nil {
+		r.unsolved[tile] = true
+		return ErrUnsolved
+	}
+	return nil
 }
 
 // FindFinalBlock is that of infer.BlockLocator. It omits the absent coverage on which the result depends.

@@ -22,6 +22,8 @@ type hostReader struct {
 	holeCount    int            // of the session, when the reader was created
 	// ignoresDecisions is set once stored decisions have turned out to be invalid. The reader then solves each tile.
 	ignoresDecisions bool
+	// unsolved is nil unless the reader may not solve. It then holds the tiles that it has found without decisions.
+	unsolved map[timeline.Tile]bool
 	dependencies
 }
 
@@ -52,7 +54,7 @@ func (l tileLoader) newHostReader(host deployment.HostIndex) *hostReader {
 // newHostReader returns an empty reader with the witness of r.
 func (r *hostReader) newHostReader(host deployment.HostIndex) *hostReader {
 	reader := r.tileLoader.newHostReader(host)
-	reader.witness = r.witness
+	reader.witness, reader.unsolved = r.witness, r.unsolved
 	return reader
 }
 

@@ -29,6 +29,8 @@ func (r *hostReader) getSolutionKey(tile timeline.Tile) resultKey {
 func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
 	if solved := r.solutions[tile]; solved != nil {
 		return solved, nil
+	} else if err := r.checkSolved(tile); err != nil {
+		return nil, err
 	}
 	value, err := r.loadResult(r.getSolutionKey(tile), func(inner tileLoader) (sized, error) {
 		reader := inner.newHostReader(r.host)

@@ -75,12 +75,7 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 		return nil, err
 	}
 	for _, captured := range b.calls {
-		call, reply := captured.call, captured.reply
-		if reply != nil && !reply.MayEndCallInFailure() && !isSlowReply(call, reply) && !rules.timeouts.MayBeLate(call, reply) && !b.needsRun(call, reply) {
-			b.attributeBlockedReply(call, reply, span)
-			continue
-		}
-		if err := b.addCall(call); err != nil {
+		if err := b.addCapturedCall(captured, span); err != nil {
 			return nil, err
 		}
 	}
@@ -88,6 +83,21 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 		b.entry.BaseMissing = timeline.NormalizeMissing(b.entry.Missing)
 	}
 	return b.finishEntry(), nil
+}
+
+// needsVerdict reports whether the call can have failed, in spite of any reply that it is paired with.
+func (b *entryBuilder) needsVerdict(captured capturedCall) bool {
+	call, reply := captured.call, captured.reply
+	return reply == nil || reply.MayEndCallInFailure() || isSlowReply(call, reply) || b.rules.timeouts.MayBeLate(call, reply) || b.needsRun(call, reply)
+}
+
+// addCapturedCall adds the finding or the wait of a call in span, if it has one.
+func (b *entryBuilder) addCapturedCall(captured capturedCall, span timeline.Range) error {
+	if b.needsVerdict(captured) {
+		return b.addCall(captured.call)
+	}
+	b.attributeBlockedReply(captured.call, captured.reply, span)
+	return nil
 }
 
 // UpdateEntry returns the present result of BuildEntry, given an earlier one whose BaseMissing is still missing. It repeats

@@ -2,11 +2,12 @@ package index
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
-	"kilntrace/internal/engine/ledger"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -16,49 +17,60 @@ import (
 const NotIndexed timeline.Reason = "not_indexed"
 
 // PreliminaryDetail is the detail of the NotIndexed range of a preliminary entry.
-const PreliminaryDetail = "its runs are not reconstructed yet, so timeouts and causes are missing"
+const PreliminaryDetail = "some of its runs are not reconstructed yet, so timeouts and causes can be missing"
 
-// DeltaObserver is the part of a query.Derivation that a preliminary entry needs.
-type DeltaObserver interface {
-	Observer
-	FindReplyWithoutWitness(call *wire.Event) (ledger.Lookup, error)
-	FindFinalBlock(block wire.Block, tile timeline.Tile) (wire.Block, error)
+// storedDecisions is an Observer that finds only the runs whose decisions exist.
+type storedDecisions struct {
+	query.Derivation // a result of WithoutSolving
+	solvedTiles      map[timeline.Tile]bool
 }
 
-// withoutDecisions is an Observer that finds no run, and so never solves a tile.
-type withoutDecisions struct{ DeltaObserver }
-
-func (withoutDecisions) FindRun(context.Context, stitch.Probe) (stitch.Match, error) {
-	return stitch.Match{}, nil
+func (s storedDecisions) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
+	if !s.solvedTiles[timeline.TileAt(probe.Time)] {
+		return stitch.Match{}, nil
+	}
+	match, err := s.Derivation.FindRun(ctx, probe)
+	if errors.Is(err, query.ErrUnsolved) {
+		return stitch.Match{}, nil
+	}
+	return match, err
 }
 
-func (withoutDecisions) ListIrregularCalls(context.Context, deployment.HostIndex, timeline.Tile) ([]wire.Ref, []timeline.Missing, error) {
-	return nil, nil, nil
+func (s storedDecisions) ListIrregularCalls(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) ([]wire.Ref, []timeline.Missing, error) {
+	if !s.solvedTiles[tile] {
+		return nil, nil, nil
+	}
+	return s.Derivation.ListIrregularCalls(ctx, host, tile)
 }
 
-func (w withoutDecisions) FindReply(_ context.Context, _ deployment.HostIndex, call *wire.Event) (ledger.Lookup, error) {
-	return w.FindReplyWithoutWitness(call)
-}
-
-// BuildPreliminaryEntry is BuildEntry for a slot without decisions. The entry has what packets show alone: the traffic, the replies, the
-// resets, the failure messages without their origins on host, and the sent calls that a connection failure or a blocked flow has ended.
-// It names span as NotIndexed, and so does every result that depends on it.
-func BuildPreliminaryEntry(ctx context.Context, rules *Rules, observer DeltaObserver, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
-	b := newEntryBuilder(ctx, rules, withoutDecisions{observer}, host)
+// BuildPreliminaryEntry is BuildEntry without the solver. A tile without decisions contributes what its packets show alone: the traffic, the replies,
+// the resets, the failure messages without their origins on host, and the sent calls that a connection failure or a blocked flow has ended.
+// The entry names span as NotIndexed, and so does every result that depends on it.
+func BuildPreliminaryEntry(ctx context.Context, rules *Rules, source query.Derivation, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
+	observer := storedDecisions{source.WithoutSolving(), map[timeline.Tile]bool{}}
+	for tile := timeline.TileAt(span.Start); tile < timeline.TileAt(span.End); tile++ {
+		_, _, err := observer.Derivation.ListIrregularCalls(ctx, host, tile)
+		if observer.solvedTiles[tile] = err == nil; err != nil && !errors.Is(err, query.ErrUnsolved) {
+			return nil, err
+		}
+	}
+	b := newEntryBuilder(ctx, rules, observer, host)
 	if err := b.addTiles(span); err != nil {
 		return nil, err
 	}
 	for _, findings := range [...][]Finding{b.entry.TapFindings, b.entry.Recovered} {
 		for index := range findings {
-			findings[index].Origin.IsUnresolved = findings[index].Kind == Failure && findings[index].Outbound
+			if failure := &findings[index]; failure.Kind == Failure && failure.Outbound && failure.Origin.Run.Trigger == (messageRef{}) {
+				failure.Origin.IsUnresolved = true
+			}
 		}
 	}
-	blocks, err := b.listFinalBlocks(observer, span)
+	blocks, err := b.listFinalBlocks(observer.Derivation, span)
 	if err != nil {
 		return nil, err
 	}
 	for _, captured := range b.calls {
-		if err := b.addEvidentFailure(captured, blocks); err != nil {
+		if err := b.addPreliminaryCall(captured, span, observer.solvedTiles[timeline.TileAt(captured.time)], blocks); err != nil {
 			return nil, err
 		}
 	}
@@ -75,7 +87,7 @@ func (h EntryHeader) IsPreliminary() bool {
 }
 
 // listFinalBlocks returns, by flow, the blocked intervals that have a Sign, and a packet in span or in the next tile.
-func (b *entryBuilder) listFinalBlocks(observer DeltaObserver, span timeline.Range) (map[wire.Flow][]wire.Block, error) {
+func (b *entryBuilder) listFinalBlocks(observer query.Derivation, span timeline.Range) (map[wire.Flow][]wire.Block, error) {
 	blocks := map[wire.Flow][]wire.Block{}
 	for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start); tile-- {
 		observation, err := observer.ReadObservation(b.ctx, b.host, tile)
@@ -93,6 +105,21 @@ func (b *entryBuilder) listFinalBlocks(observer DeltaObserver, span timeline.Ran
 		}
 	}
 	return blocks, nil
+}
+
+// addPreliminaryCall is addCapturedCall if the run of the call is available, and otherwise addEvidentFailure.
+func (b *entryBuilder) addPreliminaryCall(captured capturedCall, span timeline.Range, isSolved bool, blocks map[wire.Flow][]wire.Block) error {
+	if isSolved && b.needsVerdict(captured) {
+		run, _, err := b.findRun(captured.call)
+		if err != nil {
+			return err
+		}
+		isSolved = run != nil
+	}
+	if !isSolved {
+		return b.addEvidentFailure(captured, blocks)
+	}
+	return b.addCapturedCall(captured, span)
 }
 
 // addEvidentFailure is addCall for a sent call with a connection failure, or in one of blocks. The call stands for its whole run.

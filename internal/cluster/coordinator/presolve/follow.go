@@ -130,6 +130,7 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 	f.measureLags()
 	if f.pollCount%rankingPollCount == 0 {
 		f.rankHosts()
+		f.skipRate.update(f.storedCounts[query.Decisions].Load(), f.skippedCount.Load())
 	}
 }
 

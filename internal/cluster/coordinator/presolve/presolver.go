@@ -56,8 +56,9 @@ type SlotHandler func(ctx context.Context, session *query.Session, host deployme
 
 // Presolver decides which tiles to derive, and when.
 type Presolver struct {
-	// Handlers must not change once Run has been called.
-	Handlers []SlotHandler
+	// SkipHandlers replace Handlers for a live slot that has its deltas, but got no core for its decisions or for Handlers, and for all
+	// while many are skipped. They take cores from the hot hosts, and must not solve. Neither list may change once Run has been called.
+	Handlers, SkipHandlers []SlotHandler
 
 	cluster Cluster
 	latest  atomic.Pointer[snapshot]
@@ -69,14 +70,15 @@ type Presolver struct {
 	lags         [query.ColumnCount]atomic.Int64  // of the slowest pass behind its watermark; 0 without a pass
 	deltaLag     atomic.Int64                     // see lateDeltaDivisor
 	shedAt       atomic.Int64                     // when IsShedding last held, or else essentialSkippedAt
-	// skippedAt is when a pass last skipped on saturated cores, and essentialSkippedAt the same for an essential pass.
-	skippedAt, essentialSkippedAt atomic.Int64
-	isBehind                      atomic.Bool // many essential passes are overdue
+	// essentialSkippedAt is when an essential pass last skipped on saturated cores.
+	essentialSkippedAt atomic.Int64
+	isBehind           atomic.Bool // many essential passes are overdue
 	// The weights of the attempts at a tile that have derived it, and that have awaited an agent, since the latest poll.
 	derivedWeight, awaitedWeight atomic.Int64
 	costs                        costTable
 	demand                       demandTable
 	hotSlots, coldSlots          slotQueue
+	skipRate                     skipRate
 	pace                         pace
 }
 
@@ -127,19 +129,6 @@ func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host 
 		p.storedCounts[column].Add(uint64(timeline.SlotLength / timeline.TileLength))
 	}
 	return err
-}
-
-func (p *Presolver) callHandlers(ctx context.Context, session *query.Session, host deployment.HostIndex,
-	slot timeline.Slot) {
-	pprof.Do(ctx, pprof.Labels(workLabel, "locks"), func(ctx context.Context) {
-		_ = session.StoreLockIndex(ctx, host, slot) // a query scans a slot that has none
-	})
-	if p.areHandlersPaused() { // a search builds the entries that it lacks
-		return
-	}
-	for _, handle := range p.Handlers {
-		pprof.Do(ctx, pprof.Labels(workLabel, "handlers"), func(ctx context.Context) { handle(ctx, session, host, slot) })
-	}
 }
 
 // findHost returns the engine that applies to slot and the index of name in its model, or nil if there is none.

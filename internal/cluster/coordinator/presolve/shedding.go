@@ -39,10 +39,10 @@ const maxEssentialLag = 2 * maxLag
 // The deltas of busy hosts fall behind first. So the lag of the latest one in lateDeltaDivisor counts for the decisions of every host.
 const lateDeltaDivisor = 10
 
-// The handlers leave the passes their cores for handlerPause after any has skipped, and the backfill for backfillPause after IsShedding. Its
+// An essential skip counts for IsShedding during skipLifetime. The backfill leaves the passes their cores for backfillPause after IsShedding. Its
 // reads evict the tiles of the passes on other collectors.
 const (
-	handlerPause  = 4 * time.Second
+	skipLifetime  = 4 * time.Second
 	backfillPause = 2 * time.Second
 )
 
@@ -127,12 +127,9 @@ func (p *pass) runInTurn(ctx context.Context, session *query.Session, state host
 	})
 }
 
-// recordSkip sets the times of the latest skips, unless cores are idle.
+// recordSkip sets the time of the latest essential skip, unless cores are idle.
 func (p *pass) recordSkip() {
 	now := time.Now().UnixNano()
-	if p.cluster.Scheduler().IsSaturated(schedule.LateDecisions) {
-		p.skippedAt.Store(now)
-	}
 	if p.isEssential() && p.cluster.Scheduler().IsSaturated(schedule.HotDecisions) {
 		p.essentialSkippedAt.Store(now)
 		p.shedAt.Store(now)
@@ -141,12 +138,8 @@ func (p *pass) recordSkip() {
 
 // IsShedding reports whether many essential passes are overdue for lack of cores, or one has recently skipped for that reason.
 func (p *Presolver) IsShedding() bool {
-	hasSkipped := time.Since(time.Unix(0, p.essentialSkippedAt.Load())) < handlerPause
+	hasSkipped := time.Since(time.Unix(0, p.essentialSkippedAt.Load())) < skipLifetime
 	return (hasSkipped || p.isBehind.Load()) && p.cluster.Scheduler().IsSaturated(schedule.HotDecisions)
-}
-
-func (p *Presolver) areHandlersPaused() bool {
-	return p.hasShedWithin(handlerPause) || time.Since(time.Unix(0, p.skippedAt.Load())) < handlerPause
 }
 
 func (p *Presolver) hasShedWithin(duration time.Duration) bool {

@@ -3,6 +3,7 @@ package presolve
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,11 +47,13 @@ func checkOverloadedPasses(t *testing.T, lag time.Duration) {
 		c.engine = w.NewEngine(t, c, query.Options{Resources: resources, Records: c})
 		occupyCores(t.Context(), resources.Scheduler, schedule.Decisions, lag)
 		p := New(c)
-		p.Handlers = []SlotHandler{func(context.Context, *query.Session, deployment.HostIndex, timeline.Slot) {
-			if p.areHandlersPaused() {
-				t.Error("a handler runs while decisions are shed")
-			}
-		}}
+		var handled, skipped sync.Map // sets of hostSlot
+		newRecorder := func(slots *sync.Map) []SlotHandler {
+			return []SlotHandler{func(_ context.Context, _ *query.Session, host deployment.HostIndex, slot timeline.Slot) {
+				slots.Store(hostSlot{w.Model.Deployment.Hosts[host].Name, slot}, nil)
+			}}
+		}
+		p.Handlers, p.SkipHandlers = newRecorder(&handled), newRecorder(&skipped)
 		f := &follower{Presolver: p, hosts: map[string]*liveHost{}}
 		hottest, coldest := c.Hosts()[2], c.Hosts()[3]
 		for ; time.Now().UnixNano() < c.captured.End; time.Sleep(activePollInterval) {
@@ -74,7 +77,31 @@ func checkOverloadedPasses(t *testing.T, lag time.Duration) {
 			t.Errorf("the hottest host has decisions: %t; the coldest: %t; IsShedding: %t",
 				hasRecord(hottest, query.Decisions), hasRecord(coldest, query.Decisions), isShedding)
 		}
+		for _, host := range c.Hosts() {
+			_, isHandled := handled.Load(hostSlot{host, timeline.SlotAt(slot.Start)})
+			_, isSkipped := skipped.Load(hostSlot{host, timeline.SlotAt(slot.Start)})
+			if isHandled == isSkipped || host == coldest && !isSkipped {
+				t.Errorf("for %s, Handlers were called: %t; SkipHandlers: %t; expected one of them", host, isHandled, isSkipped)
+			}
+		}
 	})
+}
+
+func TestSkipRateIsHighOnlyWhileManyTilesAreSkipped(t *testing.T) {
+	var rate skipRate
+	var stored, skipped uint64
+	for _, phase := range []struct {
+		skippedPercent uint64
+		isHigh         bool
+	}{{10, false}, {50, true}, {0, false}} {
+		for range 20 {
+			stored, skipped = stored+100-phase.skippedPercent, skipped+phase.skippedPercent
+			rate.update(stored, skipped)
+		}
+		if rate.isHigh.Load() != phase.isHigh {
+			t.Errorf("after 10 s with %d%% skipped, isHigh is %t", phase.skippedPercent, rate.isHigh.Load())
+		}
+	}
 }
 
 func TestOnlyTheLossOfEssentialWorkIsShedding(t *testing.T) {

@@ -162,6 +162,11 @@ func (p *Presolver) completeSlot(ctx context.Context, next queuedSlot, priority 
 	if err := p.storeSlot(ctx, getSession(), host, next.slot, query.Decisions); err != nil {
 		return err
 	}
-	p.callHandlers(ctx, p.latest.Load().getSession(engine, priority, 0), host, next.slot)
+	session, handlers := p.latest.Load().getSession(engine, priority, 0), p.Handlers
+	if p.skipRate.isHigh.Load() {
+		handlers = p.SkipHandlers
+	}
+	storeLockIndex(ctx, session, host, next.slot)
+	callEach(ctx, handlers, session, host, next.slot)
 	return nil
 }
