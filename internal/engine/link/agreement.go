@@ -83,6 +83,9 @@ func findRun(own *[3]*flow.Packets, indexes *[3]int, run *flow.Run, offsets *tim
 		if indexes[part] < 0 {
 			continue
 		}
+		if run.End-run.Start == 1 && run.Flow.Transport == wire.TCP && own[part].Connections[indexes[part]].GetControlFlags() == 0 {
+			return false // it may be a probe, see mayBePeriodic
+		}
 		runs, isContiguous := own[part].GetContiguousRuns(indexes[part], run.Direction.Reverse())
 		if isContiguous && (len(runs) == 0 || runs[len(runs)-1].End-runs[0].Start <= run.Start-runs[0].Start) {
 			continue

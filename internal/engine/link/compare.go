@@ -74,11 +74,13 @@ func (p *Pair) measureAround(tile, center timeline.Tile) *Clock {
 	for captured := range p.Host.ReadPackets(tile).IterateConnections(p.PeerIndex) {
 		own, _ := p.Host.ReadConnection(tile, captured.Flow)
 		atPeer := readNearby(p.Peer, FindOwnFlow(own, p.Peer.ReadPackets, center), center)
+		ownTile := []*flow.Connection{own}
 		for _, direction := range directions {
 			segments, peerIndexes := own.Segments[direction], indexNearby(atPeer, direction.Reverse())
 			ownIndexes := [...]transmissionIndex{newTransmissionIndex(own, direction)}
 			for i := len(segments) - 1; i >= 0; i-- {
-				if match := findSoleCopy(peerIndexes[:], own, &segments[i]); match != nil && findSoleCopy(ownIndexes[:], own, &segments[i]) != nil {
+				if match := findSoleCopy(peerIndexes[:], own, &segments[i]); match != nil && findSoleCopy(ownIndexes[:], own, &segments[i]) != nil &&
+					!mayBePeriodic(ownTile, &segments[i], atPeer, match, direction) {
 					anchors = append(anchors, newAnchor(match, &segments[i], direction))
 					hasDatagrams = hasDatagrams || own.Flow.Transport != wire.TCP
 					i -= len(segments) / clockSampleCount
@@ -170,8 +172,8 @@ func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
 	return result
 }
 
-// addFlow adds the segments that share Source and Direction with template. One is an anchor if each tap holds it once. Of a busy
-// flow, a sample of those with the usual offset suffices.
+// addFlow adds the segments that share Source and Direction with template. One is an anchor if each tap holds it once, and it is no probe.
+// Of a busy flow, a sample of those with the usual offset suffices.
 func (c *comparison) addFlow(template Segment, own, atPeer []*flow.Connection) {
 	source, direction := template.Source, template.Direction
 	if len(source.Segments[direction.Reverse()]) == 0 {
@@ -193,7 +195,7 @@ func (c *comparison) addFlow(template Segment, own, atPeer []*flow.Connection) {
 		match := findSoleCopy(ownIndexes[:], source, segment)
 		if match != nil && findSoleCopy(peerIndexes[:], source, segment) != nil &&
 			(usual.Contains(match.Time-segment.Time) || !isAcknowledgedEarlier(own, direction, match)) {
-			if isSampled || !usual.Contains(match.Time-segment.Time) {
+			if (isSampled || !usual.Contains(match.Time-segment.Time)) && !mayBePeriodic(own, match, atPeer, segment, direction) {
 				c.anchors, usual = append(c.anchors, newAnchor(segment, match, direction)), newRangeAround(match.Time-segment.Time, minClockStep)
 				nextSample = segment.Time + sampleInterval
 			}

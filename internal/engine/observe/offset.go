@@ -131,13 +131,18 @@ func (p *peerTap) FindEarlierClock(last timeline.Tile) *link.Clock {
 
 // findLatestClock merges the results of measureClock for the latest maxAttempts tiles that can have one, until the latency is known.
 func (p *peerTap) findLatestClock(last timeline.Tile, isWide bool, maxAttempts int) (clock *link.Clock) {
-	attemptCount, attempted := 0, last+1
+	attemptCount, attempted, hasOnlyProbes := 0, last+1, false
 	for tile, connection := range p.iterateTraffic(p.peer, last) {
 		if tile == attempted || connection.State&(flow.StateReceiving|flow.StateDatagram) == 0 {
 			continue
 		}
-		attemptCount, attempted = attemptCount+1, tile
-		if clock = link.MergeClocks(clock, p.measureClock(tile, isWide)); clock.HasLatency() || attemptCount == maxAttempts {
+		if tile != p.tile && !hasOnlyProbes { // probes usually follow others, and need no tile of the peer
+			p.announceReads(tile-1, tile+1)
+		}
+		var measured *link.Clock
+		measured, hasOnlyProbes = p.measureClock(tile, isWide)
+		attemptCount, attempted = attemptCount+convertBool(!hasOnlyProbes), tile
+		if clock = link.MergeClocks(clock, measured); clock.HasLatency() || attemptCount == maxAttempts {
 			break
 		}
 	}
@@ -147,26 +152,31 @@ func (p *peerTap) findLatestClock(last timeline.Tile, isWide bool, maxAttempts i
 // tileClock is the result of tileClockStage.
 type tileClock struct {
 	*link.Clock
-	missing []timeline.Missing // of the peer
+	hasOnlyProbes bool
+	missing       []timeline.Missing // of the peer
 }
 
 // measureClock is link.Pair.MeasureClock. The repairs of an idle time share the result for the tile before that.
-func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) *link.Clock {
-	if tile == p.tile {
-		return p.compareForClock(isWide)
+func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) (clock *link.Clock, hasOnlyProbes bool) {
+	if tile == p.tile && link.HasOnlyProbes(p.own.ReadPackets(tile), p.peer) {
+		return nil, true
+	} else if tile == p.tile {
+		return p.compareForClock(isWide), false
 	}
-	p.announceReads(tile-1, tile+1)
 	peer := p.peer
 	key := Key{Tile: tile, Host: p.host, Stage: tileClockStage, Part: int32(peer)<<1 | int32(convertBool(isWide))}
 	result := readPart(p.reader, key, func(r *reader, tile timeline.Tile) *tileClock {
 		tap := newRepair(r, tile).getPeerTap(peer)
-		tap.fetchExchanges([]peerTile{{tap, tile - 1}, {tap, tile}, {tap, tile + 1}})
-		clock := tap.compareForClock(isWide)
-		r.missing = selectUnreadable(r.missing)
-		return &tileClock{clock, tap.listUnreadable()}
+		result := &tileClock{hasOnlyProbes: link.HasOnlyProbes(tap.own.ReadPackets(tile), peer)}
+		if !result.hasOnlyProbes {
+			tap.fetchExchanges([]peerTile{{tap, tile - 1}, {tap, tile}, {tap, tile + 1}})
+			result.Clock = tap.compareForClock(isWide)
+		}
+		result.missing, r.missing = tap.listUnreadable(), selectUnreadable(r.missing)
+		return result
 	})
 	p.clockMissing = append(p.clockMissing, result.missing...)
-	return result.Clock
+	return result.Clock, result.hasOnlyProbes
 }
 
 // compareForClock is link.Pair.MeasureClock for the tile of the repair. A late agent causes wide searches too. They are no sign
