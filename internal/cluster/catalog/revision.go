@@ -49,8 +49,9 @@ func (s *State) AddRevised(merged *Backup, later StoredBackup) {
 				held = append(held, hold.ListHeld(name)...)
 			}
 		}
-		revised = timeline.SubtractRanges(revised, timeline.SubtractRanges(held, captured)) // only another capture replaces held time
-		for _, span := range other.Spans {                                                  // of an epoch that was imported again
+		// Only another capture replaces what this cluster holds.
+		revised = timeline.SubtractRanges(revised, timeline.SubtractRanges(held, captured))
+		for _, span := range other.Spans { // of an epoch that was imported again
 			if removed := host.mergeRemovals(span.Epoch); order.isKnown(removed.Index, other.mergeRemovals(span.Epoch).Index) {
 				revised = append(revised, timeline.SubtractRanges(clipRanges(removed.Ranges, span.Range), listRanges(host.ClipSpans(span.Range)))...)
 			}

@@ -1,7 +1,9 @@
 package retention
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -51,13 +53,14 @@ func (s *Service) adoptSegments(ctx context.Context, state *catalog.State) (*cat
 	if key.index == 0 || key == s.adoptedUnder || state.IsRecovering() {
 		return state, nil
 	}
-	adoptable, err := s.listAdoptable(state)
-	if err != nil {
-		return nil, err
-	}
-	unverified, err := s.listUnverified(ctx, state)
-	if err != nil {
-		return nil, err
+	adoptable, lookupErr := s.listAdoptable(state)
+	unverified, scanErr := s.listUnverified(ctx, state)
+	// One unreadable partition must not stop retention. Its segments have other holders, and isReadable keeps the adoptable ones.
+	err := errors.Join(lookupErr, scanErr)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if err != nil {
+		s.cluster.Logger.Warn("cannot compare all local segments with the restored catalog", "error", err)
 	}
 	for _, batch := range splitRanges(append(adoptable, unverified...), maxRangesPerExpiry) {
 		if state, err = s.cluster.ProposeCommand(ctx, catalog.Command{Archive: &catalog.ArchiveUpdate{Adopt: batch}}); err != nil {
@@ -69,13 +72,11 @@ func (s *Service) adoptSegments(ctx context.Context, state *catalog.State) (*cat
 }
 
 // listAdoptable returns, for each span of catalog.Host.Adoptable, the time from its first local segment to its last.
-func (s *Service) listAdoptable(state *catalog.State) (adoptable []catalog.EpochRanges, _ error) {
+func (s *Service) listAdoptable(state *catalog.State) (adoptable []catalog.EpochRanges, failure error) {
 	for name, host := range state.Hosts {
 		for _, span := range host.Adoptable {
 			entries, err := s.Segments.Lookup(store.HashHost(name), span.Range)
-			if err != nil {
-				return nil, err
-			}
+			failure = cmp.Or(failure, err)
 			var stored timeline.Range
 			for _, entry := range entries {
 				if entry.Epoch == span.Epoch {
@@ -87,11 +88,11 @@ func (s *Service) listAdoptable(state *catalog.State) (adoptable []catalog.Epoch
 			}
 		}
 	}
-	return adoptable, nil
+	return adoptable, failure
 }
 
 // listUnverified returns the time of the local segments in evicted time that are within their retention, or precede the last recovery.
-func (s *Service) listUnverified(ctx context.Context, state *catalog.State) (unverified []catalog.EpochRanges, _ error) {
+func (s *Service) listUnverified(ctx context.Context, state *catalog.State) (unverified []catalog.EpochRanges, failure error) {
 	cutoff, recoveredAt := s.cluster.GetTime().Add(-s.Period).Unix(), time.Unix(0, state.GetRecoveryTime()).Unix()
 	names := replica.IndexHostNames(state)
 	var windows []timeline.Range
@@ -100,7 +101,7 @@ func (s *Service) listUnverified(ctx context.Context, state *catalog.State) (unv
 	}
 	var keys []store.Key
 	for _, window := range timeline.MergeRanges(windows) {
-		if err := s.Segments.Scan(window, func(entries []store.Entry) error {
+		failure = cmp.Or(failure, s.Segments.Scan(window, func(entries []store.Entry) error {
 			for _, entry := range entries {
 				precedesRecovery := entry.Flags&store.Uncovered == 0 && int64(entry.ReceivedAt) <= recoveredAt
 				if (precedesRecovery || s.isRenewable(entry, cutoff)) && slices.ContainsFunc(state.Hosts[names[entry.Host]].Evicted, entry.Overlaps) {
@@ -108,12 +109,10 @@ func (s *Service) listUnverified(ctx context.Context, state *catalog.State) (unv
 				}
 			}
 			return ctx.Err()
-		}); err != nil {
-			return nil, err
-		}
+		}))
 	}
 	for epoch, ranges := range store.GroupRanges(keys) {
 		unverified = append(unverified, catalog.EpochRanges{Host: names[epoch.Host], Epoch: epoch.Epoch, Ranges: ranges})
 	}
-	return unverified, nil
+	return unverified, failure
 }

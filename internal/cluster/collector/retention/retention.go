@@ -210,7 +210,7 @@ func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, 
 	return nil
 }
 
-// isReadable reports whether a reader can still use entry. A derived record is younger than its segments, so it
+// isReadable reports whether a reader can still use entry, now or after its adoption. A derived record is younger than its segments, so it
 // outlasts its partition only if their import was repeated.
 func (s *Service) isReadable(host catalog.Host, partition partitionKey, entry store.Entry) bool {
 	if partition.records == s.Derived {
@@ -219,5 +219,7 @@ func (s *Service) isReadable(host catalog.Host, partition partitionKey, entry st
 		})
 		return isRenewed && !host.GetOwnership(0, entry.Range).Expired
 	}
-	return replica.IsServed(host, entry.Key)
+	return replica.IsServed(host, entry.Key) || slices.ContainsFunc(host.Adoptable, func(span catalog.Span) bool {
+		return span.Epoch == entry.Epoch && span.Overlaps(entry.Range)
+	})
 }
