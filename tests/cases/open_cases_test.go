@@ -5,8 +5,6 @@ var openCases = []openCase{
 	{bug: "5.5", name: "round5/known-brief-skew-doubles-messages"},
 	{bug: "capture-start", name: "decoding-capture-started-in-outage-blames-healthy-host"},
 	{bug: "grpc-monitor", name: "codecs-persistent-grpc-health-check-makes-partial", isRace: true},
-	{bug: "incident-hosts", name: "followup-paused-server-with-full-queue-is-link-interrupted", isRace: true},
-	{bug: "killed-hidden-callee", name: "solver-killed-optional-callee-blames-caller"},
 	{bug: "live-metric", name: "followup-live-metric-blames-waiting-callers", isRace: true},
 	{bug: "long-calls", name: "round3/known-52-wrong-outcome-at-decoder-limits"},
 	{bug: "moved-grpc-server", name: "inputs-old-grpc-connection-loses-its-calls"},
