@@ -20,7 +20,6 @@ The outages had single causes.
 | After a wait, any wire message dates the rest of its fanout. If the first peer was dead, each other one had taken any of 40 messages. | `host-death` from spans: 11.9 to 6.4 million states (measured with all fanouts dated) | Equal within 2 causes of 3,000 |
 | A scan bounds the density of an uncertain time by the width of its range, and the content of a message without fields by 0. | `routes`, dead server, from spans: 1.30 to 0.90 cores | The bounds are exact. More runs get the full beam before the budget ends. |
 | A retry after a wait keeps 8 matches among many connection attempts, and the learner's assumed retry has no further retries. | The same: 0.90 to 0.43 cores | The same causes in both recordings |
-| A successful quiet run is not solved beside messages that only a failed one can send. A third of the storm's lattices were such. | Ordinary hosts of the storm: 1.08 to 1.04 cores | 4,112 storm causes before and after |
 | A hash table of replies replaces four maps; a host keeps the indexes of all tiles that it has just used; one replay and some bounds are skipped (measured together). | 4% on ordinary and on the hottest hosts | The same bytes for the table; the others are exact by construction |
 | The horizon is the end of the capture. Calls before it had timed out, and absent messages had passed for stalls. | The ten hottest of 60 hosts, with the last tiles: 12.5 to 12.0 million states | A call at the end is open |
 | A component is stalled only if it passes the gate of the search itself, and not because another does. | Not measurable | One false stall was seen that needed this |
@@ -30,6 +29,8 @@ The outages had single causes.
 | attempt | gain | why not |
 |---|---|---|
 | No search for waits at a high fault rate without a failed connection or a disturbance (the core of prototype 3) | 5% on ordinary hosts, 0 on the hottest | 2 of 4,112 causes, and 16 of 262 confident traces of random storms |
+| A successful quiet run is not solved beside messages that only a failed one can send (in `9cdbf5bf`). A third of the storm's lattices are such. | 4% on ordinary hosts | Exact traces of twelve signalling storms fell from 1,092 to 1,073 (102000 to 102011, which thereby served to decide). Without it they equal the old ones. |
+| A second solution starts from the congested intervals of the first | 3% to 8% of the states in three link interruptions | Too little for a change of answers; not scored |
 | No widening of runs that ended before the focus | 0 | 8 of 445 exact traces |
 | Every fanout is dated by its first wire message | As the row above | Exact traces 236 to 212 in `link-interruption`, random, spans, 101213 |
 | Retries end at the beam's margin below the first attempt | 15% to 26% of the states in `routes` | Exact traces 433 to 357 in `host-reboot`, random, spans, 101153 |

@@ -114,30 +114,3 @@ func TestCallAtTheEndOfACaptureIsStillOpen(t *testing.T) {
 		t.Errorf("the tile has the moves %+v, expected one run without a timeout", decided.moves)
 	}
 }
-
-// The front sends an alarm only after its refusal.
-func TestSuccessfulRunsAreNotSolvedBesideTheAlarmsOfFailedOnes(t *testing.T) {
-	h := newOriginHost(t, func(front, lock *model.Rule) {
-		check := front.Steps[0]
-		alarm := model.Step{Operation: model.Send, Name: "Gossip", Message: "Gossip", To: "Point", Delay: check.Delay}
-		check.Cases[0].Steps = slices.Insert(slices.Clone(check.Cases[0].Steps), 1, alarm)
-		front.Count, front.Steps = 400, []model.Step{check, front.Steps[2]}
-		front.Steps[1].Count, lock.Steps[0].Decisions[0].Counts = 400, []int{400, 4}
-	})
-	var failures, successes [][]*wire.Event
-	visitRequestTimes(4000, func(start int64, key uint64) {
-		switch trigger := h.addEvent(start, request, nil, key); {
-		case timeline.TileAt(trigger.Time) != testTile:
-			h.addEvent(start+600, granted, trigger)
-		case key%10 == 0:
-			failures = append(failures, []*wire.Event{trigger, h.addEvent(start+600, refused, trigger), h.addEvent(start+800, gossip, nil)})
-		default:
-			successes = append(successes, []*wire.Event{trigger, h.addEvent(start+600, granted, trigger)})
-		}
-	})
-	if decided, _ := solveTestTile(t, h.solver, h); len(decided.runs) != len(failures) {
-		t.Errorf("the tile stores %d runs, expected only the %d failed ones", len(decided.runs), len(failures))
-	}
-	h.expectRun(t, "Request (Check) (Blocked) Refused:cause=2 Gossip", failures[0]...)
-	h.expectRun(t, "Request (Check) (Free) Granted", successes[0]...)
-}

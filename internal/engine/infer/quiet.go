@@ -15,7 +15,7 @@ import (
 
 // isQuiet reports whether the tile can leave the run of a trigger to findQuietRun.
 func (p *problem) isQuiet(trigger *lattice.Event, handler *program.Program) bool {
-	if !handler.IsQuiet() || p.hasUnmodeled || p.window.MayHaveSent(handler.Summary.SuccessStreams) || !trigger.IsSuccess {
+	if !handler.IsQuiet() || p.hasUnmodeled || p.window.MayHaveSent(handler) || !trigger.IsSuccess {
 		return false
 	}
 	if trigger.Kind != wire.KindCall {

@@ -277,8 +277,9 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 	}
 }
 
-// MayHaveSent reports whether a run in the focus can have sent a message of the window on one of streams, or can have been paused.
-func (w *Window) MayHaveSent(streams program.StreamSet) bool {
+// MayHaveSent reports whether a run of handler in the focus can have sent a message of the window, or can have been paused.
+func (w *Window) MayHaveSent(handler *program.Program) bool {
+	streams := handler.Summary.Streams
 	return streams&w.usedStreams != 0 || streams != 0 && w.hasLossInFocus || w.hasConfirmedPause
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/delay"
-	"kilntrace/internal/model/wire"
 )
 
 // Summary is what static analysis can say about a program and the hidden activations under it.
@@ -17,8 +16,8 @@ type Summary struct {
 	StartDelay []delay.Ticks
 	// SendsLate: it can send a call or an event after waiting for a reply, a timeout or a slow hidden step.
 	SendsLate bool
-	// Streams holds those on which it can send, and SuccessStreams those on which it can unless its reply is a failure.
-	Streams, SuccessStreams StreamSet
+	// Streams holds those on which it can send.
+	Streams StreamSet
 	// sendRate is the mean number of calls and events that a profiled run would send on the wire.
 	sendRate    float64
 	canBeSilent bool
@@ -47,8 +46,6 @@ type position struct {
 	silent  bool // no wire message so far
 	repeats int  // iterations of the enclosing loops
 	typical delay.Ticks
-	// mayHaveReplied: some path has a reply. hasFailed: the first reply of every path is a failure.
-	mayHaveReplied, hasFailed bool
 }
 
 func (a *analysis) summarizeProgram(program *Program) *Summary {
@@ -79,7 +76,6 @@ func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruc
 		}
 		for _, branch := range instruction.Branches {
 			end := a.walkBlock(program, summary, branch, start)
-			at.mayHaveReplied = at.mayHaveReplied || end.mayHaveReplied
 			if instruction.Operation == Parallel {
 				start.silent, at.silent = end.silent, end.silent
 			} else {
@@ -93,17 +89,11 @@ func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruc
 func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *Instruction, at position) position {
 	at.typical = min(at.typical+max(instruction.Delay.Median, 1), delay.MaxTicks)
 	after := at
-	if instruction.Operation == Reply {
-		after.mayHaveReplied, after.hasFailed = true, at.hasFailed || !at.mayHaveReplied && instruction.Failure && program.Kind == wire.KindCall
-	}
 	summary.hasSlowHiddenStep = summary.hasSlowHiddenStep || instruction.Delay.Median >= slowDelay
 	addSends := func(stream int, count int, startDelay delay.Ticks) {
 		summary.Sends[stream] = min(summary.Sends[stream]+count*at.repeats, maxRepeats)
 		if count > 0 {
 			summary.Streams |= 1 << (stream & 63)
-		}
-		if count > 0 && !at.hasFailed {
-			summary.SuccessStreams |= 1 << (stream & 63)
 		}
 		if at.silent && startDelay > 0 && summary.StartDelay[stream] == 0 {
 			summary.StartDelay[stream] = min(at.typical+startDelay, delay.MaxTicks)
