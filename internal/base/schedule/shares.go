@@ -50,7 +50,7 @@ func (s *Scheduler) canResume(priority Priority) bool {
 	case priority == SmallQuery:
 		// Its tasks are so short that some are always being woken.
 		return ownCount+min(lateCount, lateShare) <= s.coreCount+s.coreCount/4
-	case (priority == HotDecisions || priority == LateDecisions) && s.hasWaitingDelta():
+	case priority == HotDecisions && s.hasWaitingDelta(), (priority == LateDecisions || priority == Backlog) && s.lacksEssentialCores():
 		return false
 	case (priority == LateDelta || priority == HotDecisions) && lateCount < lateShare:
 		return true
@@ -104,8 +104,15 @@ func (s *Scheduler) chargeQueries(now time.Time, busyTime time.Duration) {
 // mayExceedCoreCount reports whether priority may exceed the core count, so that a flood of small queries stops neither the large
 // ones, the late decisions nor the backfill.
 func (s *Scheduler) mayExceedCoreCount(priority Priority) bool {
-	return s.classes[priority].runningCount == 0 && s.classes[SmallQuery].queue.Len() > 0 &&
-		(priority == LargeQuery || (priority == LateDecisions || priority == Backlog) && s.coreCount >= minSharedCoreCount)
+	if s.classes[priority].runningCount > 0 || s.classes[SmallQuery].queue.Len() == 0 {
+		return false
+	}
+	return priority == LargeQuery || (priority == LateDecisions || priority == Backlog) && s.coreCount >= minSharedCoreCount && !s.lacksEssentialCores()
+}
+
+// lacksEssentialCores reports whether late deltas or hot decisions wait for a core. It requires the mutex.
+func (s *Scheduler) lacksEssentialCores() bool {
+	return s.hasWaitingDelta() || s.classes[HotDecisions].queue.Len()+s.classes[HotDecisions].resuming.Len() > 0
 }
 
 // canStart is canResume for a new task.

@@ -15,6 +15,9 @@ import (
 // averagedTileCount is about the number of tiles in a tileCost.
 const averagedTileCount = 32
 
+// coldTimeDivisor gives the part of their time with which the decisions of a host that is not hot count for its owner.
+const coldTimeDivisor = 4
+
 // tileCost is the moving average of the time for which the tiles of one pass hold a core, with all their attempts. It is safe for
 // concurrent use.
 type tileCost struct {
@@ -44,11 +47,11 @@ func (c *tileCost) countTile() {
 	c.busyTime, c.tileCount = c.busyTime*decay, (c.tileCount+1)*decay
 }
 
-// getMean returns the time of one tile, and whether it is the mean of at least half a slot.
+// getMean returns the time of one tile, and whether it is the mean of at least two slots.
 func (c *tileCost) getMean() (mean time.Duration, isMeasured bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return time.Duration(c.busyTime / max(c.tileCount, 1)), c.tileCount*float64(timeline.TileLength) >= float64(timeline.SlotLength/2)
+	return time.Duration(c.busyTime / max(c.tileCount, 1)), c.tileCount*float64(timeline.TileLength) >= float64(2*timeline.SlotLength)
 }
 
 // costTable holds the passes of the hosts that this collector owns. Its zero value is ready for concurrent use.
@@ -75,7 +78,8 @@ func (t *costTable) findDecisions(host string) *pass {
 	return nil
 }
 
-// MeasurePassTimes returns the cores that the passes of each host would hold if they skipped nothing.
+// MeasurePassTimes returns the cores that the passes of each host would hold if they skipped nothing. Decisions that are not
+// essential count in part, since a collector that lacks cores only for those is not overloaded.
 func (p *Presolver) MeasurePassTimes() api.PassTimes {
 	scheduler, table := p.cluster.Scheduler(), &p.costs
 	table.mutex.Lock()
@@ -89,6 +93,9 @@ func (p *Presolver) MeasurePassTimes() api.PassTimes {
 	times := api.PassTimes{CoreCount: scheduler.CoreCount(), HostCores: map[string]float64{}}
 	for host, passes := range table.passes {
 		solveTime, _ := passes[query.Decisions].cost.getMean()
+		if !passes[query.Decisions].isEssential() {
+			solveTime /= coldTimeDivisor
+		}
 		if observeTime, isMeasured := passes[query.Deltas].cost.getMean(); isMeasured {
 			times.HostCores[host] = (deltaFactor*float64(observeTime) + float64(solveTime)) / float64(timeline.TileLength)
 		}

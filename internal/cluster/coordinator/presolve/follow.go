@@ -40,7 +40,7 @@ const (
 // hostState is what the polls have shown of a live host.
 type hostState struct {
 	watermark int64
-	// continuousFrom is the watermark after its latest jump, or at the first poll. Earlier time may be in a backlog.
+	// continuousFrom is the watermark after its latest jump, or at its return. Earlier time may be in a backlog.
 	continuousFrom int64
 }
 
@@ -62,7 +62,8 @@ type liveHost struct {
 	pollCount int // at the latest poll that found it live
 	// polledWatermark is the watermark without the postponement of the follower.
 	polledWatermark int64
-	hadOtherOwner   bool // at the previous poll
+	heldUntil       time.Time // see maskStalls
+	hadOtherOwner   bool      // at the previous poll
 }
 
 func (h *liveHost) stopPasses() {
@@ -102,16 +103,17 @@ func (p *Presolver) followLiveHosts(ctx context.Context) {
 
 // applyPoll starts, wakes and stops passes by the watermarks in pending, which is sorted by host and time.
 func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
-	f.latest.Store(f.newSnapshot(pending))
+	now := time.Now()
+	pending = f.maskStalls(pending, now.Sub(f.polledAt))
+	previous := f.latest.Swap(f.newSnapshot(pending))
 	f.pollCount++
 	f.adjustPostponement()
-	now := time.Now()
 	if f.IsShedding() {
 		f.shedAt.Store(now.UnixNano())
 	}
 	for _, next := range pending {
 		if !next.IsSilent() && now.Sub(time.Unix(0, next.Start)).Abs() <= maxLiveOffset {
-			f.recordWatermark(next.Host, next.Start, now.Sub(f.polledAt))
+			f.recordWatermark(next.Host, next.Start, now.Sub(f.polledAt), previous != nil && len(previous.listPending(next.Host)) > 0)
 		}
 	}
 	f.polledAt = now
@@ -187,10 +189,13 @@ func (f *follower) measureLags() {
 	f.isBehind.Store(overdueCount*behindDivisor > essentialCount)
 }
 
-func (f *follower) recordWatermark(name string, watermark int64, sincePoll time.Duration) {
+func (f *follower) recordWatermark(name string, watermark int64, sincePoll time.Duration, wasSilent bool) {
 	host := f.hosts[name]
 	if host == nil {
 		host = &liveHost{hostState: hostState{continuousFrom: watermark}}
+		if !wasSilent { // it has no backlog, and queries of a slot without deltas are slow
+			host.continuousFrom = timeline.SlotAt(watermark).Range().Start
+		}
 		f.hosts[name] = host
 	} else if watermark-host.polledWatermark > maxWatermarkStep+int64(sincePoll) {
 		host.continuousFrom = watermark

@@ -42,6 +42,47 @@ func TestTilesStartLaterWhileTheyAwaitAnAgent(t *testing.T) {
 	})
 }
 
+func TestPassesStartWithTheSlotOfTheFirstWatermark(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.isBackfilledElsewhere = true
+		c.sleepUntil(1500 * time.Millisecond)
+		startPresolver(t, c)
+		c.sleepUntil(6 * time.Second)
+		if count := c.countValidSlots(t, 0); count != len(c.Hosts()) {
+			t.Errorf("%d of %d hosts have the decisions of the first slot", count, len(c.Hosts()))
+		}
+	})
+}
+
+func TestStalledUploadsLoseNoSlot(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.isBackfilledElsewhere = true
+		stalled := c.Hosts()[:3]
+		backlog := timeline.Range{Start: c.captured.Start + int64(3*time.Second), End: c.captured.Start + int64(5*time.Second)}
+		for _, host := range stalled {
+			c.stoppedAt[host] = backlog.Start
+		}
+		c.backlogs = map[string]timeline.Range{stalled[0]: backlog, stalled[1]: backlog, stalled[2]: backlog}
+		startPresolver(t, c)
+		c.sleepUntil(7 * time.Second)
+		c.mutex.Lock()
+		clear(c.stoppedAt)
+		c.mutex.Unlock()
+		c.sleepUntil(8500 * time.Millisecond)
+		c.mutex.Lock()
+		clear(c.backlogs)
+		c.mutex.Unlock()
+		c.sleepUntil(captureLength + time.Second)
+		for offset := time.Duration(0); offset < 10*time.Second; offset += time.Duration(timeline.SlotLength) {
+			if count := c.countValidSlots(t, offset); count != len(c.Hosts()) {
+				t.Errorf("%d of %d hosts have the decisions at %s", count, len(c.Hosts()), offset)
+			}
+		}
+	})
+}
+
 // otherOwner is a second collector with the disks and agents of a liveCluster.
 type otherOwner struct{ *liveCluster }
 

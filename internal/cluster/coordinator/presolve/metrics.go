@@ -25,8 +25,13 @@ func (p *Presolver) RegisterMetrics(registerer prometheus.Registerer) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "backlog_seconds",
 		Help: "Captured time that has changed, and that the backfill has yet to visit."},
 		func() float64 { return time.Duration(p.backlogCount.Load() * blockLength).Seconds() })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "queued_slots", Help: "Slots of 2 s whose skipped decisions await a core."},
-		func() float64 { return float64(p.hotSlots.countSlots() + p.coldSlots.countSlots()) })
+	for hosts, queue := range map[string]*slotQueue{"hot": &p.hotSlots, "cold": &p.coldSlots} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name:        "queued_slots",
+			Help:        "Slots of one host whose skipped decisions await a core. Queries are slow without those of hot hosts.",
+			ConstLabels: prometheus.Labels{"hosts": hosts},
+		}, func() float64 { return float64(queue.countSlots()) })
+	}
 	for column := range query.ColumnCount {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name:        "lag_seconds",

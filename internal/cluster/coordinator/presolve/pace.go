@@ -22,13 +22,10 @@ const (
 )
 
 // pace keeps the sweeps of all collectors at about the same tile, so that an owner serves their exchanges from the
-// packets that it has parsed for itself. The positions travel with those exchanges. It is safe for
+// packets that it has parsed for itself. The positions travel with those exchanges. The zero value is ready for
 // concurrent use.
 type pace struct {
 	position atomic.Int64 // a timeline.Tile
-
-	stepLock  chan struct{} // holds a value during advancePosition; its capacity is 1
-	steppedAt time.Time
 
 	mutex sync.Mutex
 	peers map[string]peerPosition // by collector id
@@ -40,20 +37,6 @@ type peerPosition struct {
 }
 
 func (p *pace) setPosition(tile timeline.Tile) { p.position.Store(int64(tile)) }
-
-// advancePosition returns once the sweep may derive tile.
-func (p *pace) advancePosition(ctx context.Context, tile timeline.Tile) {
-	p.stepLock <- struct{}{}
-	defer func() { <-p.stepLock }()
-	position := timeline.Tile(p.position.Load())
-	if position != NoPosition && tile <= position {
-		return
-	} else if position != NoPosition {
-		p.waitForPeers(ctx, time.Since(p.steppedAt))
-	}
-	p.setPosition(tile)
-	p.steppedAt = time.Now()
-}
 
 // GetPosition returns the tile whose deltas the backfill is deriving, or NoPosition.
 func (p *Presolver) GetPosition() timeline.Tile { return timeline.Tile(p.pace.position.Load()) }

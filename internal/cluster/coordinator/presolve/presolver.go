@@ -84,8 +84,7 @@ type Presolver struct {
 
 // New returns a Presolver for cluster.
 func New(cluster Cluster) *Presolver {
-	return &Presolver{cluster: cluster, pace: pace{stepLock: make(chan struct{}, 1)},
-		hotSlots: slotQueue{added: make(chan struct{}, 1)}, coldSlots: slotQueue{added: make(chan struct{}, 1)}}
+	return &Presolver{cluster: cluster, hotSlots: slotQueue{added: make(chan struct{}, 1)}, coldSlots: slotQueue{added: make(chan struct{}, 1)}}
 }
 
 // Run derives tiles until ctx ends.

@@ -15,6 +15,9 @@ import (
 // tasksPerCore bounds the tasks of a visit that are in progress. Most wait for other collectors.
 const tasksPerCore = 4
 
+// minHotSweepTime is the time to solve a tile from which a host counts as hot in a sweep. It is about that of one tile of all hosts.
+const minHotSweepTime = 50 * time.Millisecond
+
 // With more than maxUndeferredCount blocks to visit, all get their deltas before any gets decisions. Deltas take a third of
 // the time, and save a query nine tenths of its tiles. The decisions then parse each tile a second time.
 const maxUndeferredCount = 3
@@ -42,14 +45,15 @@ func (v *visit) derivePlans(ctx context.Context, session *query.Session, plans [
 	if err := v.sweepHosts(ctx, session, together); err != nil {
 		return err
 	}
+	alone = append(alone, slices.DeleteFunc(together, func(plan *hostPlan) bool { return !plan.isHot })...)
 	slices.SortStableFunc(alone, func(a, b *hostPlan) int {
 		return cmp.Compare(v.failureCounts.getCount(b.host), v.failureCounts.getCount(a.host))
 	})
-	return schedule.RunAll(ctx, len(alone), session.Engine().Scheduler().CoreCount(),
+	// The tiles of one host run concurrently, since the hottest can take longer than all others together.
+	first, tileCount := timeline.TileAt(v.span.Start), int(timeline.TileAt(v.span.End-1)-timeline.TileAt(v.span.Start))+1
+	return schedule.RunAll(ctx, len(alone)*tileCount, 2*session.Engine().Scheduler().CoreCount(),
 		func(ctx context.Context, index int) error {
-			for tile := timeline.TileAt(v.span.Start); tile.Range().Start < v.span.End; tile++ {
-				v.deriveTile(ctx, session, alone[index], tile, query.Decisions)
-			}
+			v.deriveTile(ctx, session, alone[index/tileCount], first+timeline.Tile(index%tileCount), query.Decisions)
 			return v.checkCoverage(ctx)
 		})
 }
@@ -67,40 +71,56 @@ func (v *visit) sweepDeltas(ctx context.Context, session *query.Session, plans [
 }
 
 // sweepHosts derives one tile of all plans after another. Decisions follow one tile behind, since they read the next
-// observation. No tile waits for the end of the previous one: the hottest host can take longer for it than all others together.
+// observation. It leaves those of a hot host to the caller, since each tile would keep the other cores waiting.
 func (v *visit) sweepHosts(ctx context.Context, session *query.Session, plans []*hostPlan) error {
 	if len(plans) == 0 {
 		return nil
 	}
 	defer v.pace.setPosition(NoPosition)
-	first, last := timeline.TileAt(v.span.Start), timeline.TileAt(v.span.End-1)
-	maxTaskCount := min(tasksPerCore*session.Engine().Scheduler().CoreCount(), len(plans))
-	return schedule.RunAll(ctx, int(last-first+2)*len(plans), maxTaskCount, func(ctx context.Context, index int) error {
-		plan, tile := plans[index%len(plans)], first+timeline.Tile(index/len(plans))
-		v.pace.advancePosition(ctx, min(tile, last))
-		v.deriveTile(ctx, session, plan, tile, query.Deltas)
-		v.deriveTile(ctx, session, plan, tile-1, query.Decisions)
-		return v.checkCoverage(ctx)
-	})
+	scheduler := session.Engine().Scheduler()
+	for tile := timeline.TileAt(v.span.Start); tile <= timeline.TileAt(v.span.End); tile++ {
+		start := time.Now()
+		v.pace.setPosition(min(tile, timeline.TileAt(v.span.End-1)))
+		err := schedule.RunAll(ctx, len(plans), tasksPerCore*scheduler.CoreCount(), func(ctx context.Context, index int) error {
+			plan, start := plans[index], time.Now()
+			v.deriveTile(ctx, session, plan, tile, query.Deltas)
+			if !plan.isHot {
+				plan.isHot = v.deriveTile(ctx, session, plan, tile-1, query.Decisions) >= minHotSweepTime
+			}
+			plan.stepTime = time.Since(start)
+			return v.checkCoverage(ctx)
+		})
+		if err != nil {
+			return err
+		}
+		// The slowest hosts start first, so that the cores are busy until the end of a tile.
+		slices.SortStableFunc(plans, func(a, b *hostPlan) int { return cmp.Compare(b.stepTime, a.stepTime) })
+		v.pace.waitForPeers(ctx, time.Since(start))
+	}
+	return nil
 }
 
 // deriveTile derives tile if plan lacks its slot, and stores the slot after its last tile. An error removes the slot from
-// plan.
+// plan, and so does storing it. It returns for how long the tile has held a core.
 func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *hostPlan, tile timeline.Tile,
-	column query.Column) {
+	column query.Column) (busyTime time.Duration) {
 	slot := timeline.SlotAt(tile.Range().Start)
 	index := slot - timeline.SlotAt(v.span.Start)
 	if index < 0 || index >= slotsPerBlock || !plan.isAbsent[column][index].Load() {
-		return
+		return 0
 	}
 	v.hasDerived.Store(true)
 	for isBehind := v.isBehind.Load() || v.hasShedWithin(backfillPause); isBehind && wait.Sleep(ctx, behindPause); {
 		isBehind = v.hasShedWithin(backfillPause)
 	}
 	isLast := tile+1 == getFirstTile(slot+1)
-	err := session.DeriveTile(ctx, query.TileKey{Host: plan.host, Tile: tile, Column: column})
+	err := v.cluster.Scheduler().Run(ctx, session.Priority(), func(ctx context.Context) (err error) {
+		busyTime, err = new(tileCost).measureTile(ctx, session, query.TileKey{Host: plan.host, Tile: tile, Column: column})
+		return err
+	})
 	if err == nil && isLast {
 		err = v.storeSlot(ctx, session, plan.host, slot, column)
+		plan.isAbsent[column][index].Store(false)
 	}
 	switch {
 	case err != nil:
@@ -113,4 +133,5 @@ func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *ho
 	case isLast && column == query.Decisions:
 		v.callHandlers(ctx, session, plan.host, slot)
 	}
+	return busyTime
 }

@@ -51,6 +51,9 @@ func (v *visit) cutBeforeBacklog() {
 type hostPlan struct {
 	host     deployment.HostIndex
 	isAbsent [query.ColumnCount][slotsPerBlock]atomic.Bool
+	// The fields below are set by sweepHosts. stepTime is how long its latest tile took.
+	isHot    bool
+	stepTime time.Duration
 }
 
 func (p *hostPlan) lacksColumn(column query.Column) bool {
