@@ -15,10 +15,9 @@ Tests: `TestPagesOfAnOutageDoNotMislead`, all of whose checks failed before, and
 
 ## Still open
 
-- WEB3: a bundle does not describe its incident.
-- WEB4: the slow component's only caller is the host that reboots. Its timeouts start 50 ms before that fault ends, which therefore takes them.
-- WEB5: two of its three faults are still open 1.4 s after their end. Only a total outage of over 3 s ends at its first success.
-- WEB8: an example trace can state another of its failures as its cause. The index does not know which one a trace states.
+A later change put `incident.txt` into a bundle (WEB3) and the window into the link to a trace (WEB12), with two more checks in that test. `bug-incident-beside-another-fault.md` has WEB4 and a part of WEB5.
+
+- WEB5: a fault that leaves a success in each of its seconds is still open 1.4 s after its end.
+- WEB8: an example trace can state another of its failures as its cause. The index does not know which one a trace states. Examples now avoid requests that met another fault before; that was not measured.
 - WEB10: Coverage mentions differences of milliseconds between the ends of the captures. Hiding the note below 50 ms was tried, but `TestPagesClaimOnlyWhatTheResultHolds` requires it there, so it stays.
-- WEB11: the timing can follow another branch than the failed one, and repeat a line. That is the engine's.
-- WEB12: the header's link to Incidents has no window on the page of a trace.
+- WEB11: the timing can follow another branch than the failed one, and repeat a line. That is the engine's (`TestTimingOfAFailedRequestHasItsFailedCall`, expected to fail).

@@ -31,6 +31,7 @@ const (
 	modelName    = "model.json"
 	queriesName  = "queries.jsonl"
 	answersName  = "answers.jsonl"
+	prefaceName  = "incident.txt"
 
 	// The archive's comment, which ends the file, is digestPrefix and the SHA-256 of all preceding bytes.
 	digestPrefix = bundleFormat + " sha256:"
@@ -187,6 +188,9 @@ func writeArchive(output io.Writer, subject *Subject, captures snapshot) error {
 	archive.addMember(modelName, modelData)
 	archive.addMember(queriesName, queries.Bytes())
 	archive.addMember(answersName, answers.Bytes())
+	if subject.Preface != "" {
+		archive.addMember(prefaceName, []byte(subject.Preface))
+	}
 	description := manifest{
 		ModelVersion:   subject.Model.Version(),
 		SolverRevision: model.SolverRevision,

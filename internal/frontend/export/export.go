@@ -25,7 +25,7 @@ type Subject struct {
 	Source  capture.Source
 	Queries []trace.Query
 	Answers []*trace.Answer // parallel to Queries; none is refused
-	// Location, Title and Preface are those of a web.Report.
+	// Location, Title and Preface are those of a web.Report. A bundle holds Preface too.
 	Location       *time.Location
 	Title, Preface string
 }

@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"archive/zip"
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -71,6 +73,13 @@ func TestPagesOfAnOutageDoNotMislead(t *testing.T) {
 		}
 	}
 
+	_, bundle := fetchURL(t, target.String()+api.IncidentsPath+"/"+first.ID+"?format=bundle&"+window)
+	archive, err := zip.NewReader(bytes.NewReader(bundle), int64(len(bundle)))
+	testutil.NoError(t, err)
+	if text, err := fs.ReadFile(archive, "incident.txt"); !bytes.Contains(text, []byte(first.ID)) {
+		t.Errorf("the bundle describes its incident as %q with error %v, expected the id %s", text, err, first.ID)
+	}
+
 	check("one download for a double click", `(() => {
 		const original = fetch, link = document.querySelector("a[href*=bundle]");
 		let count = 0;
@@ -78,6 +87,11 @@ func TestPagesOfAnOutageDoNotMislead(t *testing.T) {
 		link.click(), link.click(), (fetch = original);
 		return count === 1;
 	})()`)
+
+	browser.Open(server.URL + "/#/incidents?" + window)
+	browser.Click(".incident .actions a")
+	browser.WaitForText(".row-count", "shown")
+	check("a trace keeps the window", `/start=2027-01-08T00:00:02.*end=2027-01-08T00:00:14/.test(document.querySelector("nav a[href*=incidents]").href)`)
 
 	browser.Open(server.URL + "/#/incidents?start=2027-01-08T00:00:00Z&end=2027-01-08T00:05:00Z")
 	browser.WaitUntil(`document.querySelector("h1")?.textContent.includes("00:05:00") && document.querySelector(".strip .fault")`)

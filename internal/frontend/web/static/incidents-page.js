@@ -102,7 +102,7 @@ function createDetails({ model_version, start: windowStart, end: windowEnd, inci
     ...examples.map((id, index) =>
       createElement(
         "a",
-        { class: "button", href: buildLink("trace", { id, model_version }, []) },
+        { class: "button", href: buildLink("trace", { id, model_version, start: windowStart, end: windowEnd }, []) },
         `Trace ${index + 1}`,
       ),
     ),

@@ -113,7 +113,7 @@ function createResults(result) {
         ),
     ),
   );
-  const rows = result.findings.map((finding) => createFindingCells(finding, findModelVersion(result, finding.time)));
+  const rows = result.findings.map((finding) => createFindingCells(result, finding));
   const table = createTable(["Captured", "Kind", "Message", "From → to", "Details"], rows);
   return [
     overview,
@@ -178,14 +178,23 @@ function getCauseFilter({ type, component, outcome, unresolved }) {
 }
 
 /**
+ * The link holds the window of result, to which the header of the trace leads back.
+ * @param {SearchResult} result
+ * @param {string} id
+ * @param {string} time
+ */
+function buildTraceLink(result, id, time) {
+  const { start, end } = result;
+  return buildLink("trace", { id, model_version: findModelVersion(result, time), start, end }, []);
+}
+
+/**
  * A click opens a finding from the middle of the cause's time, since its first is the least typical.
  * @param {SearchResult} result
  * @param {CauseCount} entry
  */
 function createExampleLink(result, entry) {
-  const buildTraceLink = (/** @type {string} */ id, /** @type {string} */ time) =>
-    buildLink("trace", { id, model_version: findModelVersion(result, time) }, []);
-  const link = createElement("a", { href: buildTraceLink(entry.example, entry.first) }, "explain");
+  const link = createElement("a", { href: buildTraceLink(result, entry.example, entry.first) }, "explain");
   link.addEventListener("click", async (event) => {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
@@ -198,7 +207,9 @@ function createExampleLink(result, entry) {
       () => undefined,
     );
     location.assign(
-      typical?.trace ? buildTraceLink(typical.trace, typical.time) : buildTraceLink(entry.example, entry.first),
+      typical?.trace
+        ? buildTraceLink(result, typical.trace, typical.time)
+        : buildTraceLink(result, entry.example, entry.first),
     );
   });
   return link;
@@ -224,12 +235,12 @@ function createFacetEntry(filter, count, ...label) {
 }
 
 /**
+ * @param {SearchResult} result
  * @param {Finding} finding
- * @param {string} modelVersion
  */
-function createFindingCells(finding, modelVersion) {
+function createFindingCells(result, finding) {
   const { trace, time, kind, type, duration_ns } = finding;
-  const href = trace && buildLink("trace", { id: trace, model_version: modelVersion }, []);
+  const href = trace && buildTraceLink(result, trace, time);
   const duration = duration_ns ? `${durationLabels[kind]} ${formatDuration(duration_ns)} ` : "";
   return [
     createElement("code", { title: `by the tap of ${finding.host}` }, formatTime(time, getTimeZone())),
