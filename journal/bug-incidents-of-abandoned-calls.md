@@ -9,7 +9,7 @@ Found by an independent tester (a model) of the clients and connectors, on Node,
 | Clients leave after 12 ms, and it passes that on | also `fares` slow, 150, 0.993 | only `timetable` failing |
 | `timetable` spends 270 ms of a deadline of 300 ms | `fares` stalled and the gateway failing, 0.99; `timetable` absent | only `timetable` slow |
 | An IPv6 attempt is refused, and IPv4 works | `timetable` refusing, 100, 0.99 | none |
-| A paused server behind a pool of 4 connections; 86 requests fail | the gateway failing, 0.987 | `timetable` stalled, 84, 0.888 |
+| A paused server behind a pool of 4 connections; 86 requests fail | the gateway failing, 0.987 | `timetable` stalled, 86, 0.888 |
 | A killed server behind a circuit breaker; 172 fail | the gateway failing, 0.993 | `timetable` refusing, 166, 0.888 |
 | A paused server whose accept queue fills | link interrupted, 212, and stalled, 19 | stalled, 231 |
 

@@ -74,7 +74,7 @@ func extendDeadline(ctx context.Context, delay time.Duration) (context.Context, 
 	}
 }
 
-// ListOpenIncidents returns the incidents that last at the end of the stored index, without building any block. Only one
+// ListOpenIncidents returns the incidents that need an alert at the end of the stored index, without building any block. Only one
 // member of a cluster reports them. It fails if ctx ends first.
 func (s *Service) ListOpenIncidents(ctx context.Context) ([]incident.Incident, error) {
 	if s.findBlockOwner(0).ID != s.getSelf().ID {
@@ -89,7 +89,7 @@ func (s *Service) ListOpenIncidents(ctx context.Context) ([]incident.Incident, e
 	groupCtx, cancel := extendDeadline(ctx, maxGroupingDelay)
 	defer cancel()
 	incidents, err := builder.groupIncidents(groupCtx, builder.buildResult(nil))
-	return slices.DeleteFunc(incidents, func(found incident.Incident) bool { return found.End != nil }), err
+	return slices.DeleteFunc(incidents, func(found incident.Incident) bool { return !found.NeedsAlert(end) }), err
 }
 
 // scanStoredBlocks runs scan on the blocks that some collector holds.
@@ -230,9 +230,12 @@ func (b *resultBuilder) addSymptoms(part modelPart, tally *index.Tally, scanned 
 		if named.Component != deployment.UnknownComponent {
 			named.ComponentName, named.ClassName = site.Components[named.Component].Name, site.Components[named.Component].Class
 		}
-		named.PreviousHostName = getEndpointName(site, deployment.UnknownComponent, named.Previous.Host)
-		if component := named.Previous.Component; component != deployment.UnknownComponent {
-			named.PreviousComponentName = site.Components[component].Name
+		for _, previous := range named.Previous.ListSuspects() {
+			names := [2]string{getEndpointName(site, deployment.UnknownComponent, previous.Host)}
+			if previous.Component != deployment.UnknownComponent {
+				names[1] = site.Components[previous.Component].Name
+			}
+			named.PreviousNames = append(named.PreviousNames, names)
 		}
 		for caller, component := range named.Callers {
 			if component != deployment.UnknownComponent {

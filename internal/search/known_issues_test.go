@@ -66,8 +66,7 @@ func TestRarelyCalledComponentThatFailsEveryCallIsAnIncident(t *testing.T) {
 		}
 	}
 	checkIncidents(t, listIncidents(100*time.Millisecond))
-	incidents := listIncidents(1500 * time.Millisecond)
-	testutil.ExpectFailure(t, "incident-grouping", func(t testing.TB) { checkIncidents(t, incidents) })
+	checkIncidents(t, listIncidents(1500*time.Millisecond))
 }
 
 func TestShortFaultHasEndedOneSecondAfterItsLastFailure(t *testing.T) {
@@ -92,8 +91,7 @@ func TestShortFaultHasEndedOneSecondAfterItsLastFailure(t *testing.T) {
 		}
 	}
 	checkEnd(t, listIncidents(faultEnd+10*time.Second))
-	incidents := listIncidents(faultEnd + time.Second)
-	testutil.ExpectFailure(t, "incident-extent", func(t testing.TB) { checkEnd(t, incidents) })
+	checkEnd(t, listIncidents(faultEnd+time.Second))
 }
 
 // The timetable has moved to the gateway's host, and is called there.

@@ -55,6 +55,12 @@ func (f *fault) mayAwaitUnseenCall() bool {
 	return f.category >= silenceCategory && len(f.listMissingReasons()) > 0
 }
 
+// isProvisional reports whether the calls that mayAwaitUnseenCall lacks can still be indexed. Those of a host that waits for a dead one are
+// indexed later than its callers' findings, since a connection attempt takes seconds to fail.
+func (f *fault) isProvisional() bool {
+	return f.category >= silenceCategory && slices.ContainsFunc(f.listMissingReasons(), func(reason timeline.Reason) bool { return !reason.IsFinal() })
+}
+
 // listMissingReasons returns why the host is missing in the middle of the part of f that lies in the window.
 func (f *fault) listMissingReasons() []timeline.Reason {
 	span := f.span.Intersect(f.suspect.site.Window)

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,8 +18,12 @@ import (
 	"kilntrace/internal/search/index"
 )
 
-// maxExamples limits Incident.Examples.
-const maxExamples = 3
+const (
+	// maxExamples limits Incident.Examples.
+	maxExamples = 3
+	// maxEvidenceDelay bounds how long an alert waits for the findings of the host that it names.
+	maxEvidenceDelay = int64(30 * time.Second)
+)
 
 // Kind classifies an incident.
 type Kind string
@@ -63,6 +68,8 @@ type Incident struct {
 	// AffectedHosts lists the other hosts whose calls met the fault, or could not be reached from it.
 	AffectedHosts []string `json:"affected_hosts,omitempty"`
 	Spread        []Spread `json:"spread,omitempty"` // earliest first
+
+	isProvisional bool // see fault.isProvisional
 }
 
 // Spread is the failed requests in which the components of one class waited for a fault.
@@ -89,11 +96,16 @@ func (i *Incident) ListHosts() []string {
 	return i.Hosts
 }
 
+// NeedsAlert reports whether i lasts at now, and names its host on all the evidence that can be expected by then.
+func (i *Incident) NeedsAlert(now int64) bool {
+	return i.End == nil && (!i.isProvisional || int64(i.Start) < now-maxEvidenceDelay)
+}
+
 // Symptom is an index.Symptom with the names that it has under its model. An unknown name is empty.
 type Symptom struct {
 	*index.Symptom
 	HostName, WitnessName, ComponentName, ClassName string
-	PreviousHostName, PreviousComponentName         string
+	PreviousNames                                   [][2]string // the host and the component of each
 	CallerNames, CallerClasses                      [2]string
 
 	isExchanged bool // see attributeToSenders
@@ -168,7 +180,7 @@ func describeFault(found *fault) Incident {
 	hosts, span, distinct := found.hosts, found.span, listDistinctSymptoms(all)
 	described := Incident{
 		ID: found.computeID(), Kind: found.classify(), Start: trace.Time(span.Start), MayStartEarlier: found.mayStartEarlier(), FailedRequests: countRequests(distinct),
-		Components: found.listComponents(), Evidence: found.listEvidence(), Examples: chooseExamples(found.symptoms),
+		Components: found.listComponents(), Evidence: found.listEvidence(), Examples: chooseExamples(found.symptoms), isProvisional: found.isProvisional(),
 	}
 	if described.Hosts = hosts; len(hosts) == 1 {
 		described.Host, described.Hosts = hosts[0], nil
@@ -203,7 +215,7 @@ func listDistinctSymptoms(symptoms []*Symptom) []*Symptom {
 	}
 	delete(isSuspect, [2]string{})
 	return slices.DeleteFunc(slices.Clone(symptoms), func(symptom *Symptom) bool {
-		return isSuspect[[2]string{symptom.PreviousHostName, symptom.PreviousComponentName}]
+		return slices.ContainsFunc(symptom.PreviousNames, func(names [2]string) bool { return isSuspect[names] })
 	})
 }
 
@@ -224,8 +236,12 @@ func listSpread(symptoms []*Symptom, requestCount int64) []Spread {
 	return slices.SortedFunc(maps.Values(byClass), func(a, b Spread) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Class, b.Class)) })
 }
 
-// chooseExamples returns traces from within symptoms. The first and the last requests of a fault are the least typical.
+// chooseExamples returns traces from within symptoms. The first and the last requests of a fault are the least typical, and one that has
+// met another fault before can state that as its cause.
 func chooseExamples(symptoms []*Symptom) (examples []string) {
+	if firstMet := slices.DeleteFunc(slices.Clone(symptoms), func(symptom *Symptom) bool { return symptom.PreviousNames != nil }); len(firstMet) >= maxExamples {
+		symptoms = firstMet
+	}
 	for position := range maxExamples {
 		examples = append(examples, symptoms[(position+1)*len(symptoms)/(maxExamples+1)].Example.String())
 	}

@@ -11,6 +11,9 @@ func (f *fault) startsWith(other *fault) bool {
 	if f.category != pathCategory || !f.span.Widen(maxPause).Overlaps(other.span) || f.separatesFrom(other.hosts) || other.separatesFrom(f.hosts) {
 		return false
 	}
+	if site := f.suspect.site; site.HasTap(f.suspect.host) && site.HasTap(other.suspect.host) && f.lacksCapture() != other.lacksCapture() {
+		return false // one host is down, and the other is running
+	}
 	if len(f.listOnsets()) > len(other.listOnsets()) {
 		f, other = other, f
 	}

@@ -119,6 +119,9 @@ func (f *fault) findReach() timeline.Range {
 
 // explains reports whether f accounts for a symptom that involves its host.
 func (f *fault) explains(symptom *Symptom) bool {
+	if symptom.IsLateAtCallee && symptom.HostName != f.suspect.host {
+		return false
+	}
 	return f.reach.Contains(symptom.Start) && getExtent(symptom).End > f.span.Start-spanTolerance &&
 		(f.category == pathCategory || symptom.HostName == f.suspect.host && (symptom.ComponentName == f.suspect.component || f.category == silenceCategory))
 }
@@ -164,22 +167,37 @@ func absorbWaitingCallers(faults []*fault) []*fault {
 	return slices.DeleteFunc(faults, func(f *fault) bool { return isAbsorbed[f] })
 }
 
-// delays reports whether f lasts throughout waiting, and the component of that keeps calling into f meanwhile. One that has
-// hung itself makes no calls.
-func (f *fault) delays(waiting *fault) bool {
-	const minCallShare = 4 // the inverse of the least number of such calls for each request that has failed in the queue
-	span, bounds, component := waiting.hostSpan, f.span, waiting.suspect.component
-	if component == "" || span.Start < bounds.Start-spanTolerance || span.End > bounds.End+2*maxPause {
-		return false
-	}
-	var callCount int64
+// minCallShare is the inverse of the least number of a component's calls into a fault for each request that has failed in its queue.
+const minCallShare = 4
+
+// countCalls estimates how many calls of component have met f in span.
+func (f *fault) countCalls(component string, span timeline.Range) (callCount int64) {
 	for _, symptom := range f.byCaller[component] {
 		calls := timeline.Range{Start: symptom.FirstTime, End: symptom.LastTime + 1}
 		if overlap := min(calls.End, span.End) - max(calls.Start, span.Start); overlap > 0 {
 			callCount += symptom.RequestCount * overlap / (calls.End - calls.Start)
 		}
 	}
-	return minCallShare*callCount >= waiting.requestCount
+	return callCount
+}
+
+// mayDelay reports whether f lasts throughout waiting, and the component of that calls into f meanwhile.
+func (f *fault) mayDelay(waiting *fault) bool {
+	span, component := waiting.hostSpan, waiting.suspect.component
+	return waiting.category == silenceCategory && component != "" && span.Start >= f.span.Start-spanTolerance && span.End <= f.span.End+2*maxPause &&
+		minCallShare*f.countCalls(component, span) >= waiting.requestCount
+}
+
+// delays is mayDelay, unless the calls speak for a fault of the component's own. One that has hung makes them only once it resumes, and one
+// that has been slow recovers while they go on.
+func (f *fault) delays(waiting *fault) bool {
+	if !f.mayDelay(waiting) {
+		return false
+	}
+	span, component := waiting.hostSpan, waiting.suspect.component
+	length := span.End - span.Start
+	firstHalf, later := timeline.Range{Start: span.Start, End: span.Start + length/2}, timeline.Range{Start: span.End + maxPause, End: span.End + maxPause + length}
+	return 2*minCallShare*f.countCalls(component, firstHalf) >= waiting.requestCount && 2*f.countCalls(component, later) < f.countCalls(component, span)
 }
 
 // mayMeetByUnseenCall reports whether calls of the host of f can have met other, and no capture of that host shows whether they did.
@@ -201,6 +219,9 @@ func (f *fault) mayMeetByUnseenCall(other *fault) bool {
 func (f *fault) mayFollow(other *fault) bool {
 	if f.span.Start > other.span.End+maxPause || other == f {
 		return false
+	}
+	if other.mayDelay(f) {
+		return true
 	}
 	// Of two faults that can each have met the other, only the later one follows.
 	if f.mayMeetByUnseenCall(other) && (!other.mayMeetByUnseenCall(f) || compareSymptoms(other.symptoms[0], f.symptoms[0]) < 0) {

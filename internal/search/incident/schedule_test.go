@@ -199,6 +199,10 @@ func TestRelatedFaults(t *testing.T) {
 	for _, symptom := range blocked {
 		symptom.CallerNames[0] = "caller"
 	}
+	lateAtCallee := makeSeries(index.NoReply, "b", "x", "d", 15, 20, 20)
+	for _, symptom := range lateAtCallee {
+		symptom.IsLateAtCallee = true
+	}
 	skewedQueue := makeSeries(index.NoReply, "a", "b", "caller", 10, 20, 30)
 	for _, symptom := range skewedQueue {
 		symptom.ClockOffset = 2 * second
@@ -230,6 +234,25 @@ func TestRelatedFaults(t *testing.T) {
 		"a queue on a host whose clock is ahead": {
 			slices.Concat(setCaller(makeSeries(index.NoReply, "h", "a", "c", 12, 22, 30), "caller"), skewedQueue),
 			[]string{"slow h at 12: 600, follows 0, confident true"},
+		},
+		"a hang whose backlog meets another fault": {
+			slices.Concat(blocked[:1], makeSeries(index.Unacknowledged, "x", "a", "", 11, 17, 30), blocked[7:], makeSeries(index.NoReply, "b", "e", "caller", 11, 20, 30)),
+			[]string{"link_interrupted x at 10: 300, follows 0, confident true", "slow b at 11: 270, follows 1, confident false"},
+		},
+		"a slow caller that recovers while its calls still meet another fault": {
+			slices.Concat(blocked, makeSeries(index.NoReply, "b", "e", "caller", 11, 14, 30)),
+			[]string{"link_interrupted x at 10: 300, follows 0, confident true", "slow b at 11: 90, follows 1, confident false"},
+		},
+		"timeouts of a host whose link is interrupted": {
+			slices.Concat(blocked, makeSeries(index.NoReply, "b", "x", "d", 15, 20, 20)), []string{"link_interrupted x at 10: 400, follows 0, confident true"},
+		},
+		"the same, if the callee's tap shows late replies": {
+			slices.Concat(blocked, lateAtCallee),
+			[]string{"link_interrupted x at 10: 300, follows 0, confident true", "slow b at 15: 100, follows 1, confident false"},
+		},
+		"a dead host and a link that fail together": {
+			slices.Concat(blocked, makeSeries(index.Unacknowledged, "dead", "a", "", 10, 20, 20)),
+			[]string{"link_interrupted x at 10: 300, follows 0, confident true", "host_unreachable dead at 10: 200, follows 0, confident true"},
 		},
 		"a skewed capture continues": {
 			makeSeries(index.Unacknowledged, "skewed", "a", "", 10, 20, 30), []string{"link_interrupted skewed at 10: 300, follows 0, confident true"},

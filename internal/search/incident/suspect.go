@@ -285,8 +285,20 @@ func (f *fault) hasEnded() bool {
 	if f.span.End >= windowEnd || !s.hasSuccess(f.span.End, windowEnd+index.SymptomLength-1) {
 		return false
 	}
-	isTotal := f.longestPause < maxPause && f.span.End-f.span.Start > 2*index.SymptomLength+maxPause && f.isSilent(s.countSuccesses)
-	return isTotal || f.span.End+min(f.longestPause+maxPause+spanTolerance, maxRecurrence) <= windowEnd
+	return f.longestPause < maxPause && f.isTotal() || f.span.End+min(f.longestPause+maxPause+spanTolerance, maxRecurrence) <= windowEnd
+}
+
+// isTotal reports whether f spares no call, so that any success ends it. A short one shows that by a single interval without a success.
+func (f *fault) isTotal() bool {
+	if f.span.End-f.span.Start > 2*index.SymptomLength+maxPause {
+		return f.isSilent(f.suspect.countSuccesses)
+	}
+	for interval := getInterval(f.span.Start); interval <= getInterval(f.span.End-1); interval++ {
+		if f.suspect.findSuccess(interval, interval+1) > interval && interval*index.SymptomLength >= f.suspect.site.Window.Start {
+			return true
+		}
+	}
+	return false
 }
 
 // mayStartEarlier reports whether the window shows no healthy time before f.

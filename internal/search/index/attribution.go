@@ -65,11 +65,22 @@ type Wait struct {
 	Key  uint64
 	Time int64
 	Attribution
-	Run RunLinks
-	// IsAbandoned marks a sent call instead, which its caller gave up before the callee was late. Attribution is then what had used up the
-	// time of that caller, and has NoSign if nothing had.
-	IsAbandoned bool
+	Run  RunLinks
+	Kind waitKind
 }
+
+type waitKind uint8
+
+const (
+	// nestedWait: the callee or its reply waited for the suspect of the Attribution.
+	nestedWait waitKind = iota
+	// ownWait: the callee itself replied late, on a flow that nothing blocked. It has no Attribution.
+	ownWait
+	// abandonedWait is of a sent call instead, which its caller gave up before the callee was late. The Attribution is what had used up the
+	// time of that caller, and has NoSign if nothing had.
+	abandonedWait
+	waitKindCount
+)
 
 // Attribution is the fault that a failed request met. A call that timed out is the Cause of a failure even if its callee was
 // waiting for a further call. The attribution follows such waits to their end.
@@ -240,10 +251,13 @@ func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, lookup 
 	links := describeRun(run)
 	if !call.Outbound && attribution.Callers != noCallers {
 		b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Attribution: attribution, Run: links})
+	} else if reply := lookup.Reply; !call.Outbound && lookup.Status == ledger.Found && !reply.IsConnectionFailure() && reply.MaxQueueDelay == 0 &&
+		b.rules.isLate(&run.Steps[index], reply.Time-call.GetLatestReadTime()) {
+		b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Kind: ownWait})
 	}
 	if attribution.Sign == NoReply && b.rules.isAbandonedEarly(&run.Steps[index], lookup) {
 		if attribution, err = b.attributeSpentTime(run, index, lookup.AbandonTime); call.Outbound {
-			b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Attribution: attribution, IsAbandoned: true})
+			b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Attribution: attribution, Kind: abandonedWait})
 		}
 	}
 	if isFinding {
@@ -319,13 +333,19 @@ func (x waitIndex) findWait(attribution Attribution) (found *Wait) {
 	for _, wait := range x[attribution.CallKey] {
 		switch {
 		case !isNear(wait.Time, attribution.Start):
-		case wait.IsAbandoned && (attribution.Sign == NoReply || attribution.Sign == Refusal && wait.Sign != NoSign):
+		case wait.Kind == abandonedWait && (attribution.Sign == NoReply || attribution.Sign == Refusal && wait.Sign != NoSign):
 			return wait
-		case attribution.Sign == NoReply:
+		case wait.Kind == nestedWait && attribution.Sign == NoReply:
 			found = cmp.Or(found, wait)
 		}
 	}
 	return found
+}
+
+// isLateAtCallee reports whether the callee's own tap shows that it has answered the call of attribution late.
+func (x waitIndex) isLateAtCallee(attribution Attribution) bool {
+	return attribution.Sign == NoReply &&
+		slices.ContainsFunc(x[attribution.CallKey], func(wait *Wait) bool { return wait.Kind == ownWait && isNear(wait.Time, attribution.Start) })
 }
 
 // locateHandshakeFault returns attribution, with IgnoredHandshake if its host has dropped the SYN, or with NoReply if that answers others.
@@ -353,11 +373,12 @@ func (r *rollup) locateHandshakeFault(attribution Attribution, known tapFindingI
 
 func appendWait(buffer []byte, wait *Wait, start int64) []byte {
 	buffer = appendAttribution(appendIntegers(buffer, int64(wait.Key), wait.Time-start), &wait.Attribution, start)
-	return appendIntegers(appendRunLinks(buffer, &wait.Run, start), convertFlag(wait.IsAbandoned))
+	return appendIntegers(appendRunLinks(buffer, &wait.Run, start), int64(wait.Kind))
 }
 
 func (d *decoder) readWait(start int64, limits *dimensions) Wait {
-	return Wait{uint64(d.ReadSigned()), start + d.ReadSigned(), d.readAttribution(start, limits), d.readRunLinks(start), d.ReadSigned() == 1}
+	return Wait{uint64(d.ReadSigned()), start + d.ReadSigned(), d.readAttribution(start, limits), d.readRunLinks(start),
+		waitKind(max(0, d.readIndex(int(waitKindCount))))}
 }
 
 func appendAttribution(buffer []byte, attribution *Attribution, start int64) []byte {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"kilntrace/internal/base/testutil"
@@ -180,5 +181,27 @@ func TestSymptomHasTheClockOffsetOfItsSuspect(t *testing.T) {
 	taps.recordMessage(moveType, 100, 0, 1)
 	if symptoms := taps.buildContent(t).Symptoms; len(symptoms) != 1 || symptoms[0].ClockOffset != 1503*millisecond {
 		t.Errorf("the symptoms are %+v, expected one with a ClockOffset of 1503 ms", symptoms)
+	}
+}
+
+func TestReplyIsLateAtTheCalleeUnlessItsFlowHasQueuedIt(t *testing.T) {
+	for queueDelay, expected := range map[int64]bool{0: true, 290 * millisecond: false} {
+		taps := &faultyTaps{testTaps: testTaps{model: newTestModel(t, 2)}}
+		taps.recordMessage(moveType, 100, 0, 1)
+		taps.recordMessage(movedType, 400, 0, 1)
+		taps.events[1][1].MaxQueueDelay = queueDelay
+		if symptoms := taps.buildContent(t).Symptoms; len(symptoms) != 1 || symptoms[0].IsLateAtCallee != expected {
+			t.Errorf("with a queue delay of %d the symptoms are %+v, expected one with IsLateAtCallee %t", queueDelay, symptoms, expected)
+		}
+	}
+}
+
+func TestRequestKeepsTheSuspectsBeforeItsLastOne(t *testing.T) {
+	counter, run := requestCounter{suspects: map[requestKey][]Replier{}}, &RunLinks{Trigger: messageRef{1, 1}}
+	counter.countRequest(run, Suspect{Sign: NoReply, Host: 1, Component: 1})
+	counter.countRequest(run, Suspect{Sign: NoReply, Host: 2, Component: 2})
+	_, previous := counter.countRequest(run, Suspect{Sign: NoReply, Host: 1, Component: 3})
+	if actual, expected := previous.ListSuspects(), []Replier{{1, 1}, {2, 2}}; !slices.Equal(actual, expected) {
+		t.Errorf("the previous suspects are %v, expected %v", actual, expected)
 	}
 }

@@ -11,7 +11,7 @@ import (
 //	provenance, update provenance, missing ranges, reach, traffic, traffic of each interval,
 //	reply flow count, {peer, component, outbound, counts}..., busy tiles, open call count, {time, key}..., base missing ranges,
 //	coverage dependencies, open coverage dependencies, tap finding count, {group, row}..., recovered count, {group, row}...,
-//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution, run, flag}..., stay count, {component, range}...,
+//	recovered call count, {peer time, group, row}..., wait count, {key, time, attribution, run, kind}..., stay count, {component, range}...,
 //	{start, previous time, evidence, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.

@@ -17,7 +17,8 @@ import (
 const (
 	// SymptomLength is the resolution of symptoms in time.
 	SymptomLength = int64(time.Second)
-	// MinRefusalCount is the least number of one component's refusals in a block that has symptoms. Most components refuse less.
+	// MinRefusalCount is the least number of one component's refusals in a block that has symptoms, unless they are most of its work.
+	// Most components refuse less.
 	MinRefusalCount = 10
 	// minValueShare is the inverse of the least share of a symptom's requests that a listed value has.
 	minValueShare = 4
@@ -26,25 +27,48 @@ const (
 // Symptom summarizes the requests that met one Suspect, and whose first findings lie in one SymptomLength.
 type Symptom struct {
 	Suspect
-	// RequestCount counts a request once for each suspect that it met. Previous is the one that all of them met before, or else noReplier.
+	// RequestCount counts a request once for each suspect that it met. Previous has those that all of them met before.
 	RequestCount int64
-	Previous     Replier
+	Previous     PreviousSuspects
 	// Start and End are the least and the greatest of their attributions, without the open ends. OpenCount counts those.
 	Start, End, OpenCount int64
 	// LastStart is the greatest start of an attribution, and FirstTime and LastTime are those of the findings.
 	LastStart, FirstTime, LastTime int64
 	// ClockOffset, for NoReply, is by how much the clock of Host is ahead of that of Start and End. It is 0 if that host has no finding.
 	ClockOffset int64
-	Example     stitch.Locator // the first finding
-	Values      []FieldCount   // may repeat a value
+	// IsLateAtCallee, for NoReply, says that the tap of Host shows a late reply to most of the calls. Their path is then not the reason.
+	IsLateAtCallee bool
+	Example        stitch.Locator // the first finding
+	Values         []FieldCount   // may repeat a value
 
 	requests []countedRequest // only until it is stored
+}
+
+// PreviousSuspects holds the last few suspects that a request has met, sorted by compareRepliers. Its unused elements are noReplier.
+type PreviousSuspects [4]Replier
+
+func newPreviousSuspects(suspects []Replier) (previous PreviousSuspects) {
+	for position := copy(previous[:], suspects[max(0, len(suspects)-len(previous)):]); position < len(previous); position++ {
+		previous[position] = noReplier
+	}
+	slices.SortFunc(previous[:], compareRepliers)
+	return previous
+}
+
+// ListSuspects returns the used elements of p.
+func (p *PreviousSuspects) ListSuspects() []Replier {
+	suspects := p[:]
+	for len(suspects) > 0 && suspects[0] == noReplier {
+		suspects = suspects[1:]
+	}
+	return suspects
 }
 
 // countedRequest is the first finding that a request has for one suspect.
 type countedRequest struct {
 	*Finding
-	previous Replier // see Symptom.Previous
+	previous       PreviousSuspects // see Symptom.Previous
+	isLateAtCallee bool
 }
 
 // FieldValue is a value of the fields with one name, as a trace shows it.
@@ -68,20 +92,17 @@ type requestCounter struct {
 	suspects map[requestKey][]Replier // in time order
 }
 
-// countRequest reports whether the request of run meets suspect for the first time, and returns the one that it has met before.
-func (c *requestCounter) countRequest(run *RunLinks, suspect Suspect) (isNew bool, previous Replier) {
+// countRequest reports whether the request of run meets suspect for the first time, and returns those that it has met before.
+func (c *requestCounter) countRequest(run *RunLinks, suspect Suspect) (isNew bool, previous PreviousSuspects) {
 	key, own := requestKey{c.requests.findRequest(run.Trigger), suspect.Sign == Refusal}, Replier{suspect.Host, suspect.Component}
 	earlier := c.suspects[key]
 	if slices.Contains(earlier, own) {
-		return false, noReplier
+		return false, previous
 	}
-	if c.suspects[key] = append(earlier, own); len(earlier) == 0 { // the incident of a failed call can include its caller's refusals
-		earlier = c.suspects[requestKey{key.request, false}]
+	if c.suspects[key] = append(earlier, own); key.isRefusal { // the incident of a failed call can include its caller's refusals
+		earlier = slices.DeleteFunc(slices.Concat(c.suspects[requestKey{key.request, false}], earlier), func(other Replier) bool { return other == own })
 	}
-	if len(earlier) == 0 || earlier[len(earlier)-1] == own {
-		return true, noReplier
-	}
-	return true, earlier[len(earlier)-1]
+	return true, newPreviousSuspects(earlier)
 }
 
 // listRequests returns the first finding of each request and suspect, in time order, with its final attribution. A request that has
@@ -115,7 +136,7 @@ func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (reques
 		}
 		isNew, previous := counter.countRequest(&origin.Run, origin.Attribution.Suspect)
 		if isNew && origin.Run.FirstFailure >= start-wire.MaxSkew { // known has no earlier finding
-			requests = append(requests, countedRequest{finding, previous})
+			requests = append(requests, countedRequest{finding, previous, waits.isLateAtCallee(origin.Attribution)})
 		}
 	}
 	return requests
@@ -131,16 +152,27 @@ func (r *rollup) summarizeSymptoms(findings []Finding, known tapFindingIndex, wo
 			addCount(work.refusals, Replier{suspect.Host, suspect.Component}, request.Time/SymptomLength%IntervalsPerBlock, 1)
 		}
 	}
+	isRefusing := map[Replier]bool{}
+	for replier := range work.refusals {
+		if replier.Host == deployment.UnknownHost && replier.Component == deployment.UnknownComponent {
+			continue
+		}
+		var total Work
+		for _, part := range work.getSeries(replier) {
+			total.Add(part)
+		}
+		isRefusing[replier] = refusalCounts[replier.Component] >= MinRefusalCount || 2*total.RefusalCount > total.ReplyCount+total.IndirectCount
+	}
 	type symptomKey struct {
 		Suspect
-		previous Replier
+		previous PreviousSuspects
 		interval int64
 	}
 	var keys []symptomKey
 	members := map[symptomKey][]countedRequest{}
 	for _, request := range requests {
 		key := symptomKey{request.Origin.Attribution.Suspect, request.previous, request.Time / SymptomLength}
-		if key.Sign == Refusal && refusalCounts[key.Component] < MinRefusalCount {
+		if key.Sign == Refusal && !isRefusing[Replier{key.Host, key.Component}] {
 			continue
 		}
 		if members[key] == nil {
@@ -182,15 +214,16 @@ func sortByPosition(findings []Finding) []*Finding {
 	return sorted
 }
 
-// newSymptom summarizes requests, which are in time order and have one Suspect and one previous one.
+// newSymptom summarizes requests, which are in time order and have one Suspect and the same previous ones.
 func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 	first := &requests[0].Origin.Attribution
 	symptom := Symptom{
 		Suspect: first.Suspect, RequestCount: int64(len(requests)), Previous: requests[0].previous, Start: first.Start,
 		Example: requests[0].GetLocator(), requests: requests,
 	}
-	counts := map[FieldValue]int64{}
+	counts, lateCount := map[FieldValue]int64{}, int64(0)
 	for _, finding := range requests {
+		lateCount += convertFlag(finding.isLateAtCallee)
 		attribution := &finding.Origin.Attribution
 		symptom.Start, symptom.LastStart = min(symptom.Start, attribution.Start), max(symptom.LastStart, attribution.Start)
 		if attribution.End == wire.OpenEnd {
@@ -209,6 +242,7 @@ func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 			}
 		}
 	}
+	symptom.IsLateAtCallee = 2*lateCount > symptom.RequestCount
 	for _, value := range slices.SortedFunc(maps.Keys(counts), FieldValue.Compare) {
 		if counts[value]*minValueShare >= symptom.RequestCount {
 			symptom.Values = append(symptom.Values, FieldCount{value, counts[value]})
@@ -225,8 +259,12 @@ func (v FieldValue) Compare(other FieldValue) int {
 func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
 	for _, symptom := range symptoms {
 		section = appendIntegers(appendSuspect(section, symptom.Suspect), symptom.RequestCount, symptom.Start-start, symptom.End-start,
-			symptom.OpenCount, symptom.LastStart-start, int64(symptom.Previous.Host), int64(symptom.Previous.Component), symptom.ClockOffset,
-			int64(symptom.Example.Host), symptom.Example.Time-start, int64(symptom.Example.Hash), int64(len(symptom.Values)))
+			symptom.OpenCount, symptom.LastStart-start, int64(len(symptom.Previous.ListSuspects())))
+		for _, suspect := range symptom.Previous.ListSuspects() {
+			section = appendIntegers(section, int64(suspect.Host), int64(suspect.Component))
+		}
+		section = appendIntegers(section, symptom.ClockOffset, convertFlag(symptom.IsLateAtCallee), int64(symptom.Example.Host), symptom.Example.Time-start,
+			int64(symptom.Example.Hash), int64(len(symptom.Values)))
 		for _, value := range symptom.Values {
 			section = appendIntegers(appendString(appendString(appendString(section, value.Name), value.Value), value.ValueName), value.Count)
 		}
@@ -244,7 +282,8 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 	for d.Len() > 0 {
 		symptom := Symptom{
 			Suspect: d.readSuspect(limits), RequestCount: int64(d.readLength()), Start: start + d.ReadSigned(), End: start + d.ReadSigned(),
-			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(), Previous: d.readReplier(limits), ClockOffset: d.ReadSigned(),
+			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(), Previous: d.readPreviousSuspects(limits), ClockOffset: d.ReadSigned(),
+			IsLateAtCallee: d.ReadSigned() == 1,
 			Example: stitch.Locator{
 				Host: deployment.HostIndex(max(0, d.readIndex(limits.hostCount))), Time: start + d.ReadSigned(), Hash: uint64(d.ReadSigned()),
 			},
@@ -257,6 +296,14 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 		}
 	}
 	return joinBlockedSymptoms(symptoms), d.getError()
+}
+
+func (d *decoder) readPreviousSuspects(limits *dimensions) PreviousSuspects {
+	suspects := make([]Replier, 0, len(PreviousSuspects{}))
+	for range d.readLength() {
+		suspects = append(suspects, d.readReplier(limits))
+	}
+	return newPreviousSuspects(suspects)
 }
 
 // readRequests reads the times of the requests of symptom, and removes those outside span from its counts.
@@ -282,7 +329,7 @@ func (d *decoder) readRequests(symptom *Symptom, span timeline.Range) {
 func joinBlockedSymptoms(symptoms []Symptom) []Symptom {
 	type intervalKey struct {
 		Suspect
-		previous   Replier
+		previous   PreviousSuspects
 		start, end int64
 	}
 	joined, positions := symptoms[:0], map[intervalKey]int{}
