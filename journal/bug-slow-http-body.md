@@ -68,3 +68,17 @@ On an idle host both cases were right already, since the widest search accepts a
 |---|---|---|
 | Without a captured end, a body counted as lasting 250 ms, unless it had a length and a prompt acknowledgement. | The first acknowledgement of the missed bytes dates the end, even if that is the response (`boundUploadEnd`). | `TestUploadWhoseEndEveryTapMissedKeepsItsCall` |
 | A wrong guess: the search did not find the upload. It did, but a run that had started within the body had to reply within its usual delay. | A run may wait for the end of the body before its reply (`lattice/body.go`). | `TestHandlerStartsWithinAPauseOfASlowBody` |
+
+## A timeout within a body that still arrives
+
+**Found by** an independent tester (a model) of the clients and connectors (`clients-timeout-in-slow-body-reads-success`).
+
+**How it showed.** A caller closed at its deadline of 300 ms, after 1,500 of 5,000 bytes, and replied 500. Its call read `Success`, the caller was the cause, and 30 such failures gave no incident.
+
+**Cause.** Only 100 ms of silence before the close showed a timeout. The body that never ended counted as lasting 250 ms, so a later failure seemed to follow its end.
+
+**Fix.** An abandoned body lasts until its caller has reacted to the close, so the rule for a failure within a body applies (`findAbandonment`). That needs a failure reply, so it misses a caller with a fallback.
+A caller that has read everything for 100 ms, and then sends a FIN within a body that is no feed, therefore gives `unanswered` at 0.9 (`hasAwaitedBody`).
+Taking every late close for a timeout was not built: a caller that leaves a body unread, or ends a feed, is healthy.
+
+**Test.** `TestCallerThatClosesWithinAnArrivingBody`; five of its cases failed before. The case holds. **Cost.** A caller that needs only the first part of a slow body reads as `unanswered`, with `answered` at 0.1.

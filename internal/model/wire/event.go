@@ -92,7 +92,8 @@ func (e *Event) MayBeUndelivered() bool {
 	return e.Origin == Recovered && !e.Outbound && e.ID.Flow.Transport != TCP
 }
 
-// MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never. Only one whose end was captured has more.
+// MaxBodyDelay is the Event.BodyDelay of a body that ends at least that late, or never. Only one whose end was captured, or that its
+// receiver has abandoned, has more.
 const MaxBodyDelay = timeline.TileLength
 
 // GetLatestReadTime returns when the receiver has e at the latest: at EffectiveTime, or at the end of the body of a call.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// minStallDuration is the silence within a body after which the caller's close is a timeout. A caller that does not
+	// minStallDuration is the wait for a body after which the caller's close is a timeout. A caller that does not
 	// want the body closes sooner.
 	minStallDuration = int64(100 * time.Millisecond)
 	// minReceiveBufferSize is the number of bytes of a response from which a full receive window can explain that silence,
@@ -128,7 +128,7 @@ type bodyPause uint8
 const (
 	noPause      bodyPause = iota // or one within a declared feed
 	probableFeed                  // a callee that hangs gives the same packets
-	probableHang                  // an idle feed gives the same packets
+	probableHang                  // an idle feed, or a caller that needs only a part of the body, gives the same packets
 	certainHang
 )
 
@@ -140,6 +140,8 @@ func (m *machine) classifyPause(response *message) bodyPause {
 	s := m.responses.stream
 	if callerEnd := m.findCallerEnd(response); callerEnd != nil {
 		switch silence := m.measureAbandonment(response, callerEnd); {
+		case silence == 0 && m.hasAwaitedBody(response, callerEnd):
+			return probableHang
 		case silence == 0:
 			return noPause
 		case response.isEndedFeed(s, silence):
@@ -203,6 +205,25 @@ func (m *machine) measureAbandonment(response *message, callerEnd *dissect.Closi
 	return silence
 }
 
+// hasAwaitedBody reports whether the caller has read the body of response as it arrived, for minStallDuration, and has then closed
+// within it. A close with unread bytes sends an RST.
+func (m *machine) hasAwaitedBody(response *message, callerEnd *dissect.Closing) bool {
+	return !callerEnd.IsReset && callerEnd.First-response.time >= minStallDuration && m.isAbandoned(response, callerEnd) &&
+		!response.mayBeIdleFeed(m.responses.stream)
+}
+
+// isAbandoned reports whether callerEnd precedes the end of response, which the tap lacks. Otherwise the tap may have missed that end.
+func (m *machine) isAbandoned(response *message, callerEnd *dissect.Closing) bool {
+	end := m.responses.stream.GetEnd() + 1
+	if response.phase == inBody {
+		end = response.End
+	}
+	if callerEnd.Segment.Flags&packet.ACK == 0 {
+		return m.session.GetSender(m.ToClient).Acknowledged < end
+	}
+	return !callerEnd.Segment.Acknowledges(uint32(end))
+}
+
 // hasServerHung reports whether the server sends no byte of response for MaxReplyDelay, although the connection stays open.
 func (m *machine) hasServerHung(response *message) bool {
 	session, ranges := m.session, m.responses.stream.Ranges
@@ -230,7 +251,9 @@ func (m *machine) measureBodyDelay(framed *message, headTime int64) int64 {
 	f := m.getFramer(flow.Inbound)
 	when := f.stream.DescribeExtent(framed.Extent)
 	end := when.Readable
-	if f.isIncomplete(framed) {
+	if callerEnd := m.findAbandonment(framed); callerEnd != nil { // a failure with which the host reacts to its timeout lies within the body
+		end = max(callerEnd.First, headTime) + flow.MaxProcessReaction
+	} else if f.isIncomplete(framed) {
 		end = headTime + wire.MaxBodyDelay
 	}
 	if f.isRequest {
@@ -240,6 +263,17 @@ func (m *machine) measureBodyDelay(framed *message, headTime int64) int64 {
 		return 0
 	}
 	return end - headTime
+}
+
+// findAbandonment returns the close with which the host has stopped reading framed, a successful response, before its end, or nil.
+func (m *machine) findAbandonment(framed *message) *dissect.Closing {
+	if m.ToClient != flow.Inbound || framed.phase != untilClose && !m.responses.isIncomplete(framed) || !m.dependsOnBody(framed) {
+		return nil
+	}
+	if callerEnd := m.findCallerEnd(framed); callerEnd != nil && m.isAbandoned(framed, callerEnd) && !framed.declaresFeed() {
+		return callerEnd
+	}
+	return nil
 }
 
 // boundUploadEnd returns the latest time at which the handler of request can have started. The captured bytes end at capturedEnd.

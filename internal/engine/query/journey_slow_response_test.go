@@ -1,0 +1,62 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/packet"
+	. "kilntrace/internal/sim/journeytest"
+)
+
+// The body advances every 20 ms until the gateway closes the connection and replies.
+func TestCallerThatClosesWithinAnArrivingBody(t *testing.T) {
+	const sized, chunked = "Content-Length: 9000\r\n\r\n", "Content-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n[\r\n"
+	const feed = "Content-Type: application/octet-stream\r\nTransfer-Encoding: chunked\r\n\r\n"
+	const start, chunk = 50010 * millisecond, "2\r\n1,\r\n"
+	for name, test := range map[string]struct {
+		header                    string
+		headerOffset, closeOffset time.Duration // in milliseconds
+		closeFlag                 packet.Flags
+		replyType                 string
+		hasTimedOut               bool
+	}{
+		"known length":            {sized, 3, 300, packet.FIN, "ServerError", true},
+		"chunks":                  {chunked, 3, 300, packet.FIN, "ServerError", true},
+		"chunks like a feed":      {feed, 3, 300, packet.FIN, "ServerError", true},
+		"close with unread bytes": {sized, 3, 300, packet.RST, "ServerError", true},
+		"no length":               {"\r\n", 3, 300, packet.FIN, "ServerError", true},
+		"late header":             {sized, 240, 300, packet.FIN, "ServerError", true},
+		"fallback":                {sized, 3, 300, packet.FIN, "Ok", true},
+		"rejected header":         {sized, 3, 4, packet.RST, "ServerError", false},
+		"unneeded body":           {sized, 3, 4, packet.FIN, "Ok", false},
+		"unread body":             {sized, 3, 300, packet.RST, "Ok", false},
+		"ended feed":              {feed, 3, 300, packet.FIN, "Ok", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+			headerTime, closeTime := start+test.headerOffset*millisecond, start+test.closeOffset*millisecond
+			outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+			inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+			inner.SendBytes(headerTime, Server, fmt.Append(nil, "HTTP/1.1 200 OK\r\n", test.header), BothTaps)
+			for at := headerTime + 19*millisecond; at < closeTime; at += 20 * millisecond {
+				inner.SendBytes(at, Server, []byte(chunk), BothTaps)
+			}
+			inner.SendControl(closeTime, Client, test.closeFlag|packet.ACK)
+			if test.closeFlag == packet.FIN {
+				inner.SendControl(closeTime+4*Transit, Server, packet.FIN|packet.ACK)
+				inner.SendControl(closeTime+6*Transit, Client, packet.ACK)
+			}
+			outer.Send(closeTime+GatewayDelay, Server, Message{Type: test.replyType}, BothTaps)
+			answer := explainWithDeltas(t, site, 50*second, 52*second, selectTrain(1))
+			call := findStep(answer, "GetTrain")
+			if answer.Status != trace.Complete || (call.Outcome != "") != test.hasTimedOut || !test.hasTimedOut && len(call.OutcomeCandidates) > 0 {
+				t.Fatalf("the answer is %q with the candidates %+v, expected a timeout: %t", DescribeAnswer(answer), call.OutcomeCandidates, test.hasTimedOut)
+			}
+			if cause := answer.Traces[0].Cause; test.hasTimedOut && test.replyType != "Ok" && (cause == nil || cause.Step != call.ID) {
+				t.Errorf("the cause is %+v, expected step %s", cause, call.ID)
+			}
+		})
+	}
+}
