@@ -14,6 +14,15 @@ A list of exempt services, as the case suggests, would have missed other probes.
 
 `TestOnlyADescribedGRPCCallFromAnUnlistedAddressIsACause` fails without the fix. The case and its control hold.
 
+## A monitor that keeps its connection
+
+**Found by** an independent tester (a model) of the codecs (`codecs-persistent-grpc-health-check-makes-partial`). A connection names the method only once, and every later call counted.
+
+A call without a name now counts by its messages: unless the request is empty or names a described service, and the response has at most two bytes. Searching the first call of the connection was not built, since a monitor
+keeps that for days. Two rows of the same test failed before, and the case holds.
+
+**Cost.** A described call with such messages, from an unlisted address, is diagnosed only where it names its method.
+
 ## What remains
 
-A monitor that keeps its connection names the method only once. Its later checks look like any call with an empty request, so its address must be listed.
+A check of a service name that the `.proto` files lack still counts. The checks of a listed host are decoded as calls of an uncertain method, which lowers confidences.

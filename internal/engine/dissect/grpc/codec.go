@@ -86,13 +86,18 @@ func (c *Codec) RecognizePayload(payload []byte, isOnPort bool) bool {
 	return isOnPort && (isFrame || bytes.HasPrefix(payload, clientPreface))
 }
 
-// JudgeSender is a dissect.SenderJudge. The header block of a request has the method POST, and that of a response starts with the status 200.
+// JudgeSender is a dissect.SenderJudge. The header block of a request has the method POST, and that of a response has a status.
 func JudgeSender(payload []byte) (isClient, isServer bool) {
-	const indexedPOST, indexedStatusOK = indexedBit | 3, indexedBit | 8
-	f, isFrame := parseFrame(payload, 0)
-	for ; isFrame && f.End <= len(payload); f, isFrame = parseFrame(payload[f.End:], f.End) {
-		if block := payload[f.Start+frameHeaderSize : f.End]; f.kind == headersFrame && len(block) > 0 {
-			return block[0] == indexedPOST, block[0] == indexedStatusOK
+	var table headerTable
+	for f, content, rest, found := cutFrame(payload); found; f, content, rest, found = cutFrame(rest) {
+		if f.kind != headersFrame {
+			continue
+		}
+		table.decodeBlock(content) // the block may continue in another frame
+		for _, field := range table.fields {
+			if isPOST := field.name == methodName && field.value.decodeText() == "POST"; isPOST || field.name == httpStatusName {
+				return isPOST, !isPOST
+			}
 		}
 	}
 	return bytes.HasPrefix(payload, clientPreface), false

@@ -2,34 +2,50 @@ package grpc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
-// maxHealthResponseSize is that of a DATA frame with a grpc.health.v1.HealthCheckResponse.
-const maxHealthResponseSize = frameHeaderSize + prefixSize + 2
+// maxHealthResponseSize is that of a grpc.health.v1.HealthCheckResponse with its prefix.
+const maxHealthResponseSize = prefixSize + 2
 
-// IsControlPayload implements dissect.ControlRecognizer. As for HTTP/1.1, a call counts unless its method is known to be undescribed. Of the
-// other frames, only DATA counts that is too long for a health check and follows no such call.
+// IsControlPayload implements dissect.ControlRecognizer. As for HTTP/1.1, a call that names its method counts if that is described. A
+// connection names each method only once, so other DATA counts unless it can be the request or the response of a health check.
 func (c *Codec) IsControlPayload(payload []byte) bool {
 	var table headerTable
-	var undescribedID uint32
+	var undescribedID, openedID uint32
 	for payload = bytes.TrimPrefix(payload, clientPreface); len(payload) > 0; {
-		f, isValid := parseFrame(payload, 0)
-		if !isValid || f.End > len(payload) || f.kind == dataFrame && f.End > maxHealthResponseSize && f.streamID != undescribedID {
+		f, content, rest, found := cutFrame(payload)
+		if !found || f.kind == dataFrame && f.streamID != undescribedID && !c.mayBeHealthMessage(content, f.flags&endStream != 0 || f.streamID == openedID) {
 			return false
 		}
 		if f.kind == headersFrame {
-			if f.flags&(padded|hasPriority) != 0 || !table.decodeBlock(payload[frameHeaderSize:f.End]) {
+			if !table.decodeBlock(content) {
 				return false
 			}
-			path := slices.IndexFunc(table.fields, func(field headerField) bool { return field.name == pathName })
-			if path >= 0 && c.methodsByPath[table.fields[path].value.decodeText()] == nil {
-				undescribedID = f.streamID
-			} else if path >= 0 || slices.ContainsFunc(table.fields, func(field headerField) bool { return string(field.value.data) == "POST" }) {
-				return false
+			if slices.ContainsFunc(table.fields, func(field headerField) bool { return field.name == methodName }) {
+				openedID = f.streamID
+			}
+			if path := slices.IndexFunc(table.fields, func(field headerField) bool { return field.name == pathName }); path >= 0 {
+				if undescribedID = f.streamID; c.methodsByPath[table.fields[path].value.decodeText()] != nil {
+					return false
+				}
 			}
 		}
-		payload = payload[f.End:]
+		payload = rest
 	}
 	return true
+}
+
+// mayBeHealthMessage reports whether content, that of a DATA frame, can be a HealthCheckResponse, or a HealthCheckRequest for the whole
+// server or for a described service. isRequest says that a client has sent it.
+func (c *Codec) mayBeHealthMessage(content []byte, isRequest bool) bool {
+	const serviceTag = 1<<3 | 2 // of field 1 with a length
+	if len(content) <= prefixSize || !isRequest && len(content) <= maxHealthResponseSize {
+		return true
+	}
+	return slices.ContainsFunc(c.methods, func(described method) bool {
+		request := append(binary.AppendUvarint([]byte{serviceTag}, uint64(len(described.service))), described.service...)
+		return bytes.Equal(content[prefixSize:], request)
+	})
 }

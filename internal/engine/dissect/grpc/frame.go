@@ -189,11 +189,19 @@ func (r *frameReader) isBoundary(position int) (isBoundary, isDecided bool) {
 
 // getContent returns the extent of the payload of f, a DATA or HEADERS frame, without its padding and its priority.
 func (r *frameReader) getContent(f frame) dissect.Extent {
+	if f.flags&padded == 0 {
+		return f.findContent(nil)
+	}
+	return f.findContent(r.stream.Peek(f.Start+frameHeaderSize, 1))
+}
+
+// findContent is frameReader.getContent. payload is the start of that of f, and may be empty.
+func (f frame) findContent(payload []byte) dissect.Extent {
 	const prioritySize = 5
 	content := dissect.Extent{Start: f.Start + frameHeaderSize, End: f.End}
 	if f.flags&padded != 0 {
-		if data := r.stream.Peek(content.Start, 1); len(data) > 0 {
-			content.End -= int(data[0])
+		if len(payload) > 0 {
+			content.End -= int(payload[0])
 		}
 		content.Start++
 	}
@@ -230,4 +238,13 @@ func (r *frameReader) peekBlock(f *frame) (block []byte, isWhole, isDecided bool
 		f.End, flags = next.End, next.flags
 	}
 	return block, isWhole, true
+}
+
+// cutFrame removes a whole frame from the start of the payload of a segment. content lacks its padding and its priority.
+func cutFrame(payload []byte) (f frame, content, rest []byte, found bool) {
+	if f, found = parseFrame(payload, 0); !found || f.End > len(payload) {
+		return f, nil, nil, false
+	}
+	extent := f.findContent(payload[frameHeaderSize:f.End])
+	return f, payload[extent.Start:extent.End], payload[f.End:], true
 }

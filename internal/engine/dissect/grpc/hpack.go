@@ -16,6 +16,7 @@ type headerName uint8
 const (
 	unknownName headerName = iota // its entry precedes the input
 	otherName
+	methodName
 	pathName
 	httpStatusName
 	grpcStatusName
@@ -24,6 +25,8 @@ const (
 
 func classifyName(name string) headerName {
 	switch name {
+	case ":method":
+		return methodName
 	case ":path":
 		return pathName
 	case ":status":
