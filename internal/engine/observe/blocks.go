@@ -117,10 +117,10 @@ func (o *Observer) ListRecentBlocks(store Store, host deployment.HostIndex, tile
 func (r *reader) readRecentBlocks(tile timeline.Tile) []wire.Block {
 	return *readStage(r, recentBlockStage, tile, func(r *reader, last timeline.Tile) *blockList {
 		var history blocked.History
-		tile, isHole := last, false
+		tile, isHole, later := last, false, r.newLaterConnections(last)
 		for uncoveredCount := 0; tile >= last-maxBackoffTiles && uncoveredCount < maxUncoveredTiles; tile-- {
 			blocks, missing, isUncovered := r.readEarlierBlocks(tile, last)
-			history.AddEarlierTile(blocks, tile, last, func(outbound wire.Flow) bool { return r.hasConnection(outbound, tile+1, last) })
+			history.AddEarlierTile(blocks, tile, last, func(outbound wire.Flow) bool { return later.hasConnectionFrom(outbound, tile+1) })
 			r.missing, isHole = append(r.missing, selectUnreadableWithHoles(missing)...), slices.ContainsFunc(missing, timeline.Missing.IsHole)
 			uncoveredCount = (uncoveredCount + 1) * convertBool(isUncovered && !isHole)
 		}
@@ -160,7 +160,11 @@ func (b *FinalBlock) Size() int {
 func (o *Observer) FindFinalBlock(store Store, host deployment.HostIndex, block wire.Block, tile timeline.Tile) (*FinalBlock, error) {
 	r := o.acquireReader(store, host)
 	defer r.returnToPool()
-	index := slices.IndexFunc(r.readRecentBlocks(tile), func(other wire.Block) bool { return other.IsVersionOf(&block) })
+	listed := r.readRecentBlocks(tile)
+	index := len(listed) - 1 // callers ask for the latest of thousands
+	for index >= 0 && !listed[index].IsVersionOf(&block) {
+		index--
+	}
 	key := Key{Tile: tile, Host: host, Stage: recentBlockStage, Part: int32(index + 1)}
 	if index >= 0 {
 		final := readPart(r, key, func(r *reader, tile timeline.Tile) *FinalBlock {

@@ -9,8 +9,10 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/sim/journeytest"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
@@ -62,5 +64,44 @@ func TestSearchForBlocksReadsOneResultForEachEarlierSlot(t *testing.T) {
 		if tile > first && *store.lookupCount > maxLookupCount {
 			t.Errorf("the search from tile %d makes %d lookups, expected at most %d", tile, *store.lookupCount, maxLookupCount)
 		}
+	}
+}
+
+// probeCountingStore is an observe.PortIndex that counts its calls.
+type probeCountingStore struct {
+	*observe.MemoryStore
+	observer   *observe.Observer
+	probeCount *int
+}
+
+func (s probeCountingStore) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
+	return s.MemoryStore.Memoize(key, func(observe.Store) (observe.Result, error) { return compute(s) })
+}
+
+func (s probeCountingStore) ExcludesPorts(host deployment.HostIndex, tile timeline.Tile, hash packet.PortHash) bool {
+	*s.probeCount++
+	summary, err := s.observer.ReadFlowSummary(s.MemoryStore, host, tile)
+	return err == nil && summary.Excludes(hash)
+}
+
+func TestSearchForBlocksScansNoTileForEachAbandonedHandshake(t *testing.T) {
+	const attemptCount, interval = 200, 200 * time.Millisecond
+	site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, time.Minute)
+	for attempt := range attemptCount {
+		site.IgnoreConnection(journeytest.Timetable, time.Second+time.Duration(attempt)*interval)
+	}
+	site.NewEngine()
+	observer := observe.NewObserver(site.Model)
+	store := probeCountingStore{observe.NewMemoryStore(t.Context(), observer, site), observer, new(int)}
+	last := timeline.TileAt(journeytest.StartTime + int64(50*time.Second))
+	for tile := last - 1; tile <= last; tile++ { // the first search derives the blocks of each tile
+		*store.probeCount = 0
+		blocks, _, err := observer.ListRecentBlocks(store, deployment.HostIndex(journeytest.Gateway), tile)
+		if testutil.NoError(t, err); len(blocks) != attemptCount {
+			t.Fatalf("there are %d blocks, expected %d", len(blocks), attemptCount)
+		}
+	}
+	if *store.probeCount > attemptCount {
+		t.Errorf("the search probes %d tiles, expected at most one for each of %d handshakes", *store.probeCount, attemptCount)
 	}
 }
