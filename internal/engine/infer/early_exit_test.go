@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/input/inputtest"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/learn"
@@ -114,7 +115,7 @@ func learnGateway(t *testing.T, structure string, usual gatewayRequest, failures
 
 // expectGatewayCause checks that the run of activation has all its messages, and that its failure is due to its call to callee with minConfidence.
 // No other call that has a reply may have timed out.
-func (h *testHost) expectGatewayCause(t *testing.T, activation gatewayRequest, callee deployment.ComponentIndex, minConfidence float64) {
+func (h *testHost) expectGatewayCause(t testing.TB, activation gatewayRequest, callee deployment.ComponentIndex, minConfidence float64) {
 	t.Helper()
 	const start = 100_000
 	trigger := h.addEvent(start, request, nil)
@@ -210,5 +211,30 @@ func TestLastCallUnderASpentDeadlineTimesOut(t *testing.T) {
 			captured := newGatewayRequest(refused, 300_400, gatewayCall{lock, 200, 270_000, free}, gatewayCall{point, 270_300, lateReplyTime, moved})
 			learnGateway(t, structure, usual, failures).expectGatewayCause(t, captured, point, 0.4)
 		}
+	}
+}
+
+func TestReplyThatLeavesAStatedCallOpen(t *testing.T) {
+	const options = "timeout_ms: 300, cases: [{when: timeout, steps: [{reply: Refused}, {return: true}]}, {when: Blocked, steps: [{reply: Refused}, {return: true}]}]"
+	second := gatewayCall{point + 1, 400, 9000, moved}
+	for name, test := range map[string]struct {
+		structure       string
+		usual, captured gatewayRequest
+	}{
+		"the first failure of a fanout": {
+			"[{call: {to: Point, message: Move, fanout: all, " + options + "}}, {reply: Granted}]",
+			newGatewayRequest(granted, 9300, gatewayCall{point, 200, 8000, moved}, second),
+			newGatewayRequest(refused, 2300, gatewayCall{point, 200, 2000, blocked}, second),
+		},
+		"a deadline other than the stated timeout": {
+			"[{call: {to: Lock, message: Check, " + options + "}}, {call: {to: Point, message: Move, " + options + "}}, {reply: Granted}]",
+			newGatewayRequest(granted, 80_300, gatewayCall{lock, 200, 4000, free}, gatewayCall{point, 4300, 80_000, moved}),
+			newGatewayRequest(refused, 200_400, gatewayCall{lock, 200, 170_000, free}, gatewayCall{to: point, start: 170_300}),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := learnGateway(t, test.structure, test.usual, nil)
+			testutil.ExpectFailure(t, "unawaited-calls", func(t testing.TB) { h.expectGatewayCause(t, test.captured, point, 0.4) })
+		})
 	}
 }
