@@ -24,6 +24,19 @@ and `TestUnsentCallIsACandidateBesideAnEqualHiddenTimeout`, whose expected failu
 
 **Cost.** A query parses such an aborted run once more. Those runs are now exact, but not confident. In 74002, 13 right traces are no longer confident.
 
+## Unused seeds
+
+`7b392ee0` against `26cfe1ee`, on 12 hosts with 150 queries. The storms have the seeds 102000 to 102009 (random) and 102000 to 102003 (signalling). The outages are eight scenarios with both models, from 102050 to 102065.
+
+| workloads | right causes | confident causes | of those, wrong | exact traces | wrong confident steps | wrong confident traces |
+|---|--:|--:|--:|--:|--:|--:|
+| Storms, random | 2,376 to 2,377 | 1,265 to 1,258 | 6 to 6 | 656 to 655 | 330 to 322 | 0 to 0 |
+| Storms, signalling | 1,446 to 1,452 | 1,010 to 993 | 0 to 0 | 329 to 326 | 48 to 41 | 0 to 0 |
+| Outages, signalling | 1,868 to 1,868 | 622 to 618 | 0 to 0 | 1,120 to 1,121 | 51 to 51 | 0 to 0 |
+| Outages, random | 1,331 to 1,334 | 331 to 331 | 1 to 1 | 1,503 to 1,624 | 702 to 746 | 4 to 0 |
+
+So only the first kind recurred there. The wrong confident steps of random outages did not fall: 596 of the 746 are of `outage-mix` 102063 and `hidden-hang` 102057 from spans, in traces of a low confidence.
+
 ## What remains of `outage-targets`
 
 The wrong causes of 52 outages (101150 to 101219) were counted by class. The two largest have equal captures, and confidences of 0.5 to 0.8: under a model from spans, the timeout of a hidden call

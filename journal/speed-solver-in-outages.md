@@ -22,7 +22,7 @@ The outages had single causes.
 | A retry after a wait keeps 8 matches among many connection attempts, and the learner's assumed retry has no further retries. | The same: 0.90 to 0.43 cores | The same causes in both recordings |
 | A hash table of replies replaces four maps; a host keeps the indexes of all tiles that it has just used; one replay and some bounds are skipped (measured together). | 4% on ordinary and on the hottest hosts | The same bytes for the table; the others are exact by construction |
 | The horizon is the end of the capture. Calls before it had timed out, and absent messages had passed for stalls. | The ten hottest of 60 hosts, with the last tiles: 12.5 to 12.0 million states | A call at the end is open |
-| A component is stalled only if it passes the gate of the search itself, and not because another does. | Not measurable | One false stall was seen that needed this |
+| A component is stalled only if it passes the gate of the search itself, and not because another does. | Not measurable | No change was traced to it. It follows from one false stall in a storm. |
 
 ## Not kept
 
@@ -41,7 +41,18 @@ The outages had single causes.
 A wrong guess: that one change would show in the states of a tile that uses its whole budget. It only moves more runs to the full beam, until the last cause is removed.
 
 The exact bounds have one price. A run that got the reduced beam was capped at 0.9, which hid wrong steps: on the 20 random outages from spans, wrong confident steps rose from 677 to 755.
-Those were hidden calls stated in place of unsent ones.
+In the one that I read, they were hidden calls stated in place of calls on the wire.
+
+## Result
+
+The 150 largest hosts of the 600-host workloads (seed 4410), with the old and the new solver pinned to one CPU at once. The machine was saturated, so only the ratios count.
+
+| workload | cores before | after |
+|---|--:|--:|
+| Storm, three runs | 11.10, 9.46, 10.89 | 11.00, 9.29, 10.72 |
+| Healthy, one run | 2.49 | 2.46 |
+
+So the storm gained only 1% to 2%, with the new paths of the accuracy fixes of the same day. [bug-confident-traces-of-outages.md](bug-confident-traces-of-outages.md) has the accuracy on unused seeds.
 
 ## What remains
 
