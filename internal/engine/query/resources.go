@@ -52,8 +52,8 @@ type Resources struct {
 func NewResources(cacheSize, maxSteps int64) *Resources {
 	resources := &Resources{
 		Scheduler: schedule.New(runtime.GOMAXPROCS(0)),
-		stages:    cache.New[resultKey, *result](cacheSize * 19 / 32),
-		summaries: cache.New[resultKey, *result](cacheSize / 32),
+		stages:    cache.New[resultKey, *result](cacheSize * 9 / 16),
+		summaries: cache.New[resultKey, *result](cacheSize / 16),
 		solutions: cache.New[resultKey, *result](cacheSize * 5 / 16),
 		records:   cache.New[resultKey, *result](cacheSize / 16),
 
