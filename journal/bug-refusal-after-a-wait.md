@@ -43,3 +43,16 @@ The "after" columns precede the last three rows of the next table. With a tenth 
 
 **Open.** While no query has ended, a cost of several seconds is underestimated, so a few of the first queries are refused late. Queries that wait for a slow disk on idle cores
 look like those behind one stall, which must all be answered, so they still time out (`TestOverloadRefusesNoQueryAtItsTimeout`). So does a single query that needs over 9 s.
+
+## At full size the storm is not fixed
+
+A storm of 600 hosts on 24 cores (seed 4410; 392 queries in each run). The cores were saturated, and each collector had skipped the decisions of at least half of its tiles.
+
+| admission | complete | partial | refused | p50 / p99 |
+|---|--:|--:|--:|--:|
+| As it is | 2, 61 | 6, 270 | 384, 61 | 0.9 / 9.0 s, 1.0 / 9.0 s |
+| No preference for causes, and three times the work before a demotion | 96, 74 | 267, 235 | 29, 83 | 0.6 / 3.6 s, 0.7 / 6.6 s |
+| That, and twice the limits of running queries | 64 | 280 | 48 | 1.2 / 7.5 s |
+
+The runs of one row differ more than the rows, so no variant was kept. Queries cost about 400 ms each, since they solve the skipped tiles, and so exceed their share of the cores. Most refusals came at
+once from a standing queue, but over 1% of the queries still ran into the timeout. In the first run the deltas fell 34 s behind; why was not found.

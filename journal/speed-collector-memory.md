@@ -31,7 +31,19 @@ The passes of the storm of seed 4410, the only one that was tuned on, for ten ti
 | Summaries have their own cache, for 129 s | Not measured here; it shows only in a cluster that is over two minutes old |
 | A cache reads the sizes of its lenders without their mutexes | Not resolved |
 
-RESULTS
+## At full size
+
+600 hosts on four collectors of six cores, with 20 queries a second, on an idle machine. Other changes to the passes and the solver lie between the rows.
+
+| | largest collector, GiB | garbage collection, of one collector's CPU time |
+|---|---|---|
+| Storm, with a reserve of two thirds of the cache | 4.95, 4.93 | 6.2% in the second |
+| Storm, with half of it | 4.70, 4.56, 4.63, 4.66, 4.65 | 13.2%, 5.1%, 5.6%, 6.5%, 5.2% |
+| Healthy, with windows | 3.91 with two thirds, 3.76 with half | 3.5%, 4.1% |
+
+In the run with 13.2%, the deltas fell 34 s behind and nearly every query was refused.
+
+**Cost.** The heap may now reach 4 GiB by default, where 3.25 was stated. In the scenario `link-interruption`, a tile makes 11 remote exchanges instead of 9, since its searches reach behind the released ones.
 
 ## Wrong guesses
 

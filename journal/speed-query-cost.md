@@ -19,7 +19,7 @@ queries, 300 healthy ones and 6 windows stayed equal.
 | A test assembles each voter once, and finds its reply in the ledger's index instead of a scan | The scan was 3% of a storm query. The rest was not resolved |
 
 Together, the mean CPU time went from 194 to 185 ms in a storm, from 36 to 34 ms on a healthy site, and from 2.7 to 2.5 s for a window, in one run each.
-`TestSearchForALostReplyRestoresFewTiles` guards the reads.
+`TestSearchForALostReplyRestoresFewTiles` guards the reads. On four healthy collectors of six cores, with the other changes of that day, 34 windows had a p50 of 0.57 s and a maximum of 0.74 s, in one run.
 
 | tried and dropped | result |
 |---|---|
