@@ -41,7 +41,8 @@ The passes of the storm of seed 4410, the only one that was tuned on, for ten ti
 | Storm, with half of it | 4.70, 4.56, 4.63, 4.66, 4.65 | 13.2%, 5.1%, 5.6%, 6.5%, 5.2% |
 | Healthy, with windows | 3.91 with two thirds, 3.76 with half | 3.5%, 4.1% |
 
-In the run with 13.2%, the deltas fell 34 s behind and nearly every query was refused.
+In the run with 13.2%, the deltas fell 34 s behind and nearly every query was refused. Two other runs of that time, one with a larger share of the cores for queries, reached 5.2 and 6.1 GiB.
+So **5 GiB is no bound**: the goal is never below 125% of the live heap, and nothing limits the memory of the solves in progress. Those runs have no heap profile.
 
 **Cost.** The heap may now reach 4 GiB by default, where 3.25 was stated. In the scenario `link-interruption`, a tile makes 11 remote exchanges instead of 9, since its searches reach behind the released ones.
 
