@@ -40,3 +40,27 @@ A first run on 15 collectors is left out, since a starved sender delivered only 
 ## The second question
 
 Do the new order of work, the balancing by measured time and the later hedging help on machines that lose cores, and does the storm improve from 8 to 15 collectors? The cluster and the seed are those above.
+
+Only one of the five runs was a valid storm, on 15 collectors at `7e4be3f0`. In the others a sender lost 2.5 to 4.8 cores to steal, and half of the agents were up to 50 s late. That struck one sender in its first run of each cluster, so a sender probably needs a run that first touches its memory.
+The valid run's answers were not scored: its results were fetched, and the cluster given back, while the scorer still ran.
+
+| storm | 15, `7b392ee0` | 15, `7e4be3f0` | 15, late agents, `ee040fa3` | 8, late agents, `ee040fa3` | 8, late agents, `7e4be3f0` |
+|---|--:|--:|--:|--:|--:|
+| Cores used (limit 3.5) | 67 | 71 | 62 | 42 | 36 |
+| Complete, at any wait | 20% | 86% | 64% | 0% | 2% |
+| Right within 1 s | 14% | not scored | 52% | 0% | 0.3% |
+| Refused | 15% | 0 | 7% | 94% | 87% |
+| A query: typical; slowest 1% | 2.0 s; 9.1 s | 0.4-0.5 s; 2.2-3.2 s | 0.6 s; 9.0 s | 6.0 s; 9.1 s | 3.5 s; 9.1 s |
+| Its mean phases in ms: selection; traces | 1,750; 1,870 | 200; 680 | | | |
+| Longest lag of the deltas, s: half; 90%; the last | 4.5; 24.5; 25.5 | 3.1; 6.5; 10.6 | 28.5; 31; 31 | 41; 42; 42 | 44; 49; 49 |
+| The same for the decisions | 13.5; 22.2; 26.2 | 11.8; 16.5; 17.7 | 31; 35; 37 | 45; 70; 70 | 53; 60; 60 |
+| Tiles skipped, of 2,400 a second | 705 | 276 | 740 | 974 | 2,071 |
+| Tiles that queries solved, a second | 76 | 3 | 9 | 3 | 43 |
+| Cores of a machine: computing; kernel; disk; idle | 1.4-5.0; 0.6-1.4; 0.1; 0.5-1.7 | 2.4-5.6; 0.9-1.3; 0.1; 0.6-1.7 | | | |
+| Largest collector, GiB | 4.2 | 5.2 | 4.7 | 4.8 | 4.9 |
+| Steal of each collector | above | 2.4, 1.0, 0.7, 1.6, 0.4, 3.9, 1.5, 1.7, 1.5, 0.3, 0.1, 1.4, 0.4, 1.4, 2.0 | 3.4, 1.7, 0.8, 3.0, 0.4, 1.4, 2.8, 1.8, 0.5, 4.6, 4.7, 0.5, 1.0, 0.5, 1.6 | 0.7, 1.1, 0.1, 2.5, 1.9, 0.9, 1.8, 0.7 | 3.3, 0.9, 1.0, 1.9, 0.3, 4.0, 2.1, 3.0 |
+| Steal of the senders | above | 1.0, 1.3 | 0.1, 4.2 | 0.1, 4.8 | 0.3, 2.5 |
+
+The fifth run was of `7b392ee0` on eight collectors, with a sender that was less late (steal 3.5): 9% complete, 27% refused.
+
+**Why the last were last.** In the valid run the hottest host has a collector to itself, which computes on 5.6 cores. Hot hosts hold 35 workers, the deltas 17 and queries 20. With late agents, attempts at deltas hold 30 to 38 workers and finish a fifth to a half of the deltas. Whether eight collectors do better in a valid storm was not measured.
