@@ -55,8 +55,3 @@ A reply gets none, since it is mostly joined without a lookup.
 | A reply that is the only sample takes the link's latency from its retransmitted call | 0 |
 
 On the unused seeds 72101 to 72108 (random applications, `field-links`), wrong traces fell from 785 of 2,923 (13 to 377 a seed) to 1. Processor time was equal within the noise.
-
-## `decoding-capture-started-in-outage-blames-healthy-host` is not fixed
-
-The block ends 4.4 s after the capture starts, and until then the host's calls pass for hidden timeouts. Letting `requireBlockHistory` name the time before the capture too cut the wrong causes
-from 8 to 2, and the complete answers from 33 to 27. All 60 answers of `hidden-hang` (seed 72120) stayed complete. It was not tested further.

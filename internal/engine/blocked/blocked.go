@@ -47,3 +47,20 @@ func MayStartUnreported(part *flow.Connection) bool {
 	return part.Flow.Transport == wire.TCP &&
 		(len(received) == 0 && part.GetControlFlags()&packet.SYN != 0 || len(received) > 0 && received[len(received)-1].HasZeroWindow)
 }
+
+// FindUnansweredWrite returns the block that part shows if it holds the first packets of its connection after the start of a capture, and
+// the next tile has none. A new write would have been acknowledged or repeated by then, so an unanswered one is a retransmission
+// within a block that is older than the capture. Its next one has the same Start.
+func FindUnansweredWrite(part *flow.Connection) (block wire.Block, found bool) {
+	if part.Flow.Transport != wire.TCP || len(part.Segments[flow.Inbound]) > 0 || part.GetControlFlags() != 0 {
+		return block, false
+	}
+	var alone tracker
+	alone.addConnection(part)
+	// A keep-alive probe can have one byte.
+	if !alone.hasOutstandingBytes() || alone.sentEnd-alone.acknowledgedEnd == 1 || len(alone.blocks) > 0 {
+		return block, false
+	}
+	alone.openBlock(wire.Unacknowledged, alone.stallStart)
+	return alone.blocks[0], true
+}

@@ -32,7 +32,10 @@ func (r *reader) deriveBlocks(tile timeline.Tile) []wire.Block {
 			}
 		}
 		for i := 0; i < len(previous.Connections) && len(current.Missing) == 0; i++ {
-			if connection := &previous.Connections[i]; blocked.MayStartUnreported(connection) && current.FindIndex(connection.Flow) < 0 {
+			connection := &previous.Connections[i]
+			if block, found := blocked.FindUnansweredWrite(connection); found && current.FindIndex(connection.Flow) < 0 && r.precedesCapture(&block) {
+				blocks = append(blocks, block)
+			} else if blocked.MayStartUnreported(connection) && current.FindIndex(connection.Flow) < 0 {
 				silent := &flow.Connection{Flow: connection.Flow, Peer: connection.Peer}
 				blocks = blocked.AppendBlocks(blocks, tile, silent, r.iterateEarlierParts(connection.Flow, tile))
 			}
@@ -44,6 +47,18 @@ func (r *reader) deriveBlocks(tile timeline.Tile) []wire.Block {
 		r.missing = selectUnreadableWithHoles(r.missing)
 		return &blocks
 	})
+}
+
+// precedesCapture reports whether block, a result of blocked.FindUnansweredWrite, can have started before the capture: the tap has no
+// earlier packet of its connection, and has missed no answer that the peer's tap holds.
+func (r *reader) precedesCapture(block *wire.Block) bool {
+	tile := timeline.TileAt(block.Start)
+	earlier, found := connectionScan{reader: r, flow: block.Flow}.findPreviousTile(tile-maxBackoffTiles, tile-1)
+	if found || earlier < tile-maxBackoffTiles || !slices.ContainsFunc(r.readPackets(earlier).Missing, timeline.Missing.IsOutsideCapture) {
+		return false
+	}
+	return len(r.readRepairedPackets(tile).FindConnection(block.Flow).Segments[flow.Inbound])+
+		len(r.readRepairedPackets(tile+1).FindConnection(block.Flow).Segments[flow.Inbound]) == 0
 }
 
 // hasMissedAcceptance reports whether block is a handshake that only seems pending: the peer's tap holds a prompt segment
