@@ -55,3 +55,12 @@ A reply gets none, since it is mostly joined without a lookup.
 | A reply that is the only sample takes the link's latency from its retransmitted call | 0 |
 
 On the unused seeds 72101 to 72108 (random applications, `field-links`), wrong traces fell from 785 of 2,923 (13 to 377 a seed) to 1. Processor time was equal within the noise.
+
+## The offset of a one-way message, as it is in the product
+
+The second attempt above was built again in a narrower form. Only the sender's lookup of an event, or of a call without a captured reply, measures the clocks (`Probe.NeedsOffset`), and only if the raw times are over 10 ms apart.
+It uses `BoundOffset`, which first reads the past. The trace takes that offset if a round trip gave it, and if the typical transit contradicts it. Without a round trip, the distance is added to the uncertainty.
+
+**Test.** `TestLatencyOfAOneWayMessageIsNoClockOffset` failed before. In the case, wrong traces fell from 167 of 363 to 0.
+
+**Cost.** None for messages within 10 ms. Beyond that, a one-way message needs both lookups, and one estimate for its tile and pair of hosts. A clock step within a trace is still not represented.

@@ -58,7 +58,7 @@ func (r *reader) precedesCapture(block *wire.Block) bool {
 		return false
 	}
 	return len(r.readRepairedPackets(tile).FindConnection(block.Flow).Segments[flow.Inbound])+
-		len(r.readRepairedPackets(tile+1).FindConnection(block.Flow).Segments[flow.Inbound]) == 0
+		len(r.readRepairedPackets(tile + 1).FindConnection(block.Flow).Segments[flow.Inbound]) == 0
 }
 
 // hasMissedAcceptance reports whether block is a handshake that only seems pending: the peer's tap holds a prompt segment

@@ -11,6 +11,7 @@ import (
 type Offset struct {
 	timeline.Range                    // every skew within the limit, if nothing has measured it
 	Missing        []timeline.Missing // the unreadable coverage that can change Range
+	HasRoundTrip   bool               // otherwise Range assumes the latency of a local network
 }
 
 // Size implements Result.
@@ -48,7 +49,7 @@ func (o *Observer) BoundOffset(store Store, host, peer deployment.HostIndex, ins
 			clock = tap.EstimateClock(tile)
 		}
 		if clock != nil {
-			offset.Range = newRangeAround(-clock.GetOffset(), clock.GetUncertainty())
+			offset.Range, offset.HasRoundTrip = newRangeAround(-clock.GetOffset(), clock.GetUncertainty()), clock.HasLatency()
 		}
 		offset.Missing = timeline.NormalizeMissing(append(selectUnreadable(r.missing), tap.listUnreadable()...))
 		r.missing = nil

@@ -94,8 +94,19 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	searchMissing := slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool {
 		return !absent.IsUnreadable() || probe.AcceptsOnly(event)
 	})
+	var peerOffset timeline.Range
+	if probe.NeedsOffset(event) && event.Peer >= 0 {
+		offset, err := r.engine.observer.BoundOffset(r.tileLoader, r.host, event.Peer, event.Time)
+		if err != nil {
+			return stitch.Match{}, err
+		}
+		if searchMissing = append(searchMissing, offset.Missing...); offset.HasRoundTrip {
+			peerOffset = offset.Range
+		}
+	}
 	r.dependencies = dependencies{}
 	match, err := r.matchEvent(event)
+	match.PeerOffset = peerOffset
 	match.Missing = timeline.NormalizeMissing(r.missing)
 	match.SearchMissing = timeline.NormalizeMissing(append(searchMissing, wrappedSkew...))
 	return match, err

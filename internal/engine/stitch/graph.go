@@ -51,15 +51,16 @@ type end struct {
 	// choice is the result of looking up the opposite end, and missing the coverage that the lookup lacked.
 	choice           *end
 	missing          []timeline.Missing
-	peerHasLoss      bool  // the lookup found possible loss at the peer's tap
-	acknowledgedSize int   // see Match
-	peerSYNTime      int64 // Match.SYNTime
-	hasRejectedMatch bool  // see Match.SearchMissing
-	exceedsSkew      bool  // of a sender: joinSkewedCopies has set choice
-	peerHasTap       bool  // it is a wire message whose other host is captured
-	isOptional       bool  // see deferSuccesses
-	isDeferred       bool  // it is optional or the reply of an optional call, and has no lookup
-	node             *node // set while the trace is built
+	peerHasLoss      bool           // the lookup found possible loss at the peer's tap
+	acknowledgedSize int            // see Match
+	peerSYNTime      int64          // Match.SYNTime
+	peerOffset       timeline.Range // see Match
+	hasRejectedMatch bool           // see Match.SearchMissing
+	exceedsSkew      bool           // of a sender: joinSkewedCopies has set choice
+	peerHasTap       bool           // it is a wire message whose other host is captured
+	isOptional       bool           // see deferSuccesses
+	isDeferred       bool           // it is optional or the reply of an optional call, and has no lookup
+	node             *node          // set while the trace is built
 }
 
 func newVertex(host deployment.HostIndex, match Match, site *Site) *vertex {

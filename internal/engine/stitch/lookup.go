@@ -85,7 +85,7 @@ func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *e
 	if origin != nil {
 		origin.missing, origin.peerHasLoss = missing, len(match.PossibleLoss) > 0
 		origin.acknowledgedSize, origin.peerSYNTime = match.AcknowledgedSize, match.SYNTime
-		origin.hasRejectedMatch = match.Run == nil && len(match.SearchMissing) > 0
+		origin.hasRejectedMatch, origin.peerOffset = match.Run == nil && len(match.SearchMissing) > 0, match.PeerOffset
 	}
 	pairs := s.listUniquePairs(origin, found)
 	s.mutex.Lock()
@@ -164,7 +164,11 @@ func isUniquePair(a, b *end) bool {
 		return false
 	}
 	probe := a.newOppositeProbe()
-	return probe.AcceptsOnly(b.Event)
+	if !probe.AcceptsOnly(b.Event) {
+		return false
+	}
+	probe.MayBeOneWay = b.mayBeOneWay() // only its own lookup measures the clocks
+	return !probe.NeedsOffset(b.Event)
 }
 
 // AcceptsOnly reports whether p accepts event, and event is so near that no other can be nearer.
@@ -204,9 +208,14 @@ func (e *end) needsLookup() bool {
 	return !e.isLost() || e.counterpart == nil || e.counterpart.isLost() && e.Kind != wire.KindReply
 }
 
+// mayBeOneWay returns the Probe.MayBeOneWay of the lookup of e.
+func (e *end) mayBeOneWay() bool {
+	return e.Event.Outbound && e.Kind != wire.KindReply && !e.isLost() && !e.counterpart.isCaptured()
+}
+
 func (e *end) newOppositeProbe() Probe {
 	probe := NewProbe(e.Event.Peer, e.Event)
-	probe.Outbound, probe.Radius = !probe.Outbound, MaxSkew
+	probe.Outbound, probe.Radius, probe.MayBeOneWay = !probe.Outbound, MaxSkew, e.mayBeOneWay()
 	if probe.Lost {
 		probe.Radius = min(e.Event.Uncertainty+lostSkew, MaxSkew)
 	}

@@ -17,6 +17,7 @@ import (
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/engine/mismatch"
+	"kilntrace/internal/engine/stitch/clock"
 	"kilntrace/internal/engine/verdict"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -32,6 +33,8 @@ type Probe struct {
 	Lost     bool
 	// OmitsMismatches leaves Match.Mismatches empty, for a run that no trace holds.
 	OmitsMismatches bool
+	// MayBeOneWay says that the sender's run has no captured reply, so that only other traffic can tell delay from skew.
+	MayBeOneWay bool
 	// Digest is 0, or the result of digestDatagram. It distinguishes the datagrams of two VLANs that have one ID.
 	Digest uint32
 	// FieldDigest is 0, or the result of digestFields. It distinguishes the datagrams that have one ID and header because
@@ -81,6 +84,11 @@ func (p *Probe) getDistance(event *wire.Event) int64 {
 	return max(event.Time-p.Time, p.Time-event.Time)
 }
 
+// NeedsOffset reports whether the match of event, which p accepts, needs a Match.PeerOffset.
+func (p *Probe) NeedsOffset(event *wire.Event) bool {
+	return p.MayBeOneWay && p.getDistance(event) > clock.MaxUsualDelta
+}
+
 // Match is the result of a Probe.
 type Match struct {
 	Run          *infer.Run   // nil if the host has no such event
@@ -92,6 +100,8 @@ type Match struct {
 	AcknowledgedSize int
 	// SYNTime is, without Run, when the host's tap captured the SYN of a connection attempt that the host has answered, or 0.
 	SYNTime int64
+	// PeerOffset bounds how far the sender's clock is ahead of the host's, if Probe.NeedsOffset holds and a round trip shows that.
+	PeerOffset timeline.Range
 	// Missing is the absent coverage on which Run depends, whichever probe found it, or else that which may hide the event.
 	Missing []timeline.Missing
 	// SearchMissing is the absent coverage that may hold an event nearer to the probe than the one that was found. Without

@@ -55,10 +55,13 @@ func (t *tree) listSamples(clockIndexes map[deployment.HostIndex]int) []clock.Sa
 		if !n.sender.isCaptured() || !n.receiver.isCaptured() {
 			sample.Uncertainty = max(sent.Uncertainty+received.Uncertainty, 1)
 		}
+		if bounds := n.sender.peerOffset; !bounds.IsEmpty() {
+			sample.Measured = clock.Offset{Value: (bounds.Start + bounds.End) / 2, Uncertainty: (bounds.End - bounds.Start + 1) / 2}
+		}
 		block := n.sender.Block
 		arrivesAfterBlock := block != nil && block.Reason != wire.CongestionWindow && sent.Time < block.End && sample.Delta > (block.End-sent.Time)/2
 		if (sample.Delta > MaxSkew || arrivesAfterBlock) && !n.sender.exceedsSkew { // it was retransmitted, and says nothing about the clocks
-			sample.Delta, sample.Uncertainty = t.transit.Typical, MaxSkew
+			sample.Delta, sample.Uncertainty, sample.Measured = t.transit.Typical, MaxSkew, clock.Offset{}
 		}
 		samples = append(samples, sample)
 	}

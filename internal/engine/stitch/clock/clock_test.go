@@ -12,16 +12,16 @@ func TestEstimateOffsets(t *testing.T) {
 		samples  []Sample
 		expected []Offset
 	}{
-		"round trip":            {[]Sample{{0, 1, 5080, 0}, {1, 0, -4920, 0}}, []Offset{{}, {-5000, 80}}},
-		"fastest of each way":   {[]Sample{{0, 1, 9000, 0}, {0, 1, 5080, 0}, {1, 0, -4920, 0}, {1, 0, 0, 0}}, []Offset{{}, {-5000, 80}}},
-		"one way":               {[]Sample{{0, 1, 5100, 0}}, []Offset{{}, {-5000, 400}}},
-		"one way, to host 0":    {[]Sample{{1, 0, -4900, 0}}, []Offset{{}, {-5000, 400}}},
-		"captured over guessed": {[]Sample{{0, 1, 5100, 0}, {0, 1, 0, 900}, {1, 0, 0, 900}}, []Offset{{}, {-5000, 400}}},
-		"guesses that disagree": {[]Sample{{0, 1, 48000, 50}, {1, 0, -900, 50}}, []Offset{{}, {-1000, 47000}}},
-		"guess and late reply":  {[]Sample{{0, 1, 2100, 50}, {1, 0, 67e6, 0}}, []Offset{{}, {0, 67e6}}},
+		"round trip":            {[]Sample{{0, 1, 5080, 0, Offset{}}, {1, 0, -4920, 0, Offset{}}}, []Offset{{}, {-5000, 80}}},
+		"fastest of each way":   {[]Sample{{0, 1, 9000, 0, Offset{}}, {0, 1, 5080, 0, Offset{}}, {1, 0, -4920, 0, Offset{}}, {1, 0, 0, 0, Offset{}}}, []Offset{{}, {-5000, 80}}},
+		"one way":               {[]Sample{{0, 1, 5100, 0, Offset{}}}, []Offset{{}, {-5000, 400}}},
+		"one way, to host 0":    {[]Sample{{1, 0, -4900, 0, Offset{}}}, []Offset{{}, {-5000, 400}}},
+		"captured over guessed": {[]Sample{{0, 1, 5100, 0, Offset{}}, {0, 1, 0, 900, Offset{}}, {1, 0, 0, 900, Offset{}}}, []Offset{{}, {-5000, 400}}},
+		"guesses that disagree": {[]Sample{{0, 1, 48000, 50, Offset{}}, {1, 0, -900, 50, Offset{}}}, []Offset{{}, {-1000, 47000}}},
+		"guess and late reply":  {[]Sample{{0, 1, 2100, 50, Offset{}}, {1, 0, 67e6, 0, Offset{}}}, []Offset{{}, {0, 67e6}}},
 		"no path":               {nil, []Offset{{}, {}}},
 		"two tight hops over a loose one": {
-			[]Sample{{0, 2, 7777, 0}, {0, 1, 1050, 0}, {1, 0, -950, 0}, {1, 2, 1050, 0}, {2, 1, -950, 0}},
+			[]Sample{{0, 2, 7777, 0, Offset{}}, {0, 1, 1050, 0, Offset{}}, {1, 0, -950, 0, Offset{}}, {1, 2, 1050, 0, Offset{}}, {2, 1, -950, 0, Offset{}}},
 			[]Offset{{}, {-1000, 50}, {-2000, 100}},
 		},
 	} {

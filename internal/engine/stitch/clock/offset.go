@@ -12,7 +12,12 @@ type Sample struct {
 	Sender, Receiver int
 	Delta            int64 // receive time on the receiver's clock minus send time on the sender's
 	Uncertainty      int64 // of Delta; 0 if both taps captured the message
+	// Measured is the offset of Receiver relative to Sender that round trips of their other traffic give, or zero.
+	Measured Offset
 }
+
+// MaxUsualDelta is the greatest Delta, in nanoseconds, that synchronized clocks and a local network explain.
+const MaxUsualDelta = 10_000_000
 
 // Offset is the correction to add to a host's raw times, in nanoseconds.
 type Offset struct{ Value, Uncertainty int64 }
@@ -60,7 +65,8 @@ func followEdges(edges [][]edge) []Offset {
 	return offsets
 }
 
-// buildEdges returns the edges of each host. With hasSlowLink, the whole Delta of a sample that alone determines an edge can be transit.
+// buildEdges returns the edges of each host. The whole Delta of a sample that alone determines an edge can be transit: with
+// hasSlowLink, or if it is unusual and nothing has measured the clocks.
 func buildEdges(hostCount int, samples []Sample, transit Transit, hasSlowLink bool) [][]edge {
 	// The fastest message of each direction has the least queueing in its Delta.
 	best := map[int]*Sample{}
@@ -77,7 +83,11 @@ func buildEdges(hostCount int, samples []Sample, transit Transit, hasSlowLink bo
 		forward := best[direction]
 		backward := best[forward.Receiver*hostCount+forward.Sender]
 		offset := estimatePair(forward, backward, transit)
-		if hasSlowLink && (backward == nil || isConsistentEstimate(forward, backward, transit)) {
+		switch isMeasured := forward.Measured != (Offset{}); {
+		case backward != nil && !isConsistentEstimate(forward, backward, transit):
+		case isMeasured && max(offset.Value-forward.Measured.Value, forward.Measured.Value-offset.Value) > MaxUsualDelta:
+			offset = forward.Measured
+		case hasSlowLink || !isMeasured && forward.Delta > MaxUsualDelta:
 			offset.Uncertainty += max(forward.Delta, 0)
 		}
 		edges[forward.Sender] = append(edges[forward.Sender], edge{forward.Receiver, offset})
