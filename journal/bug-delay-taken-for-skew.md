@@ -64,3 +64,11 @@ It uses `BoundOffset`, which first reads the past. The trace takes that offset i
 **Test.** `TestLatencyOfAOneWayMessageIsNoClockOffset` failed before. In the case, wrong traces fell from 167 of 363 to 0.
 
 **Cost.** None for messages within 10 ms. Beyond that, a one-way message needs both lookups, and one estimate for its tile and pair of hosts. A clock step within a trace is still not represented.
+
+## A brief skew, as it is in the product
+
+The first attempt was built again for received messages only (`requireNoDistantCopy`). Such a message must have passed its sender's tap, so its absence there is rare. A sent message is absent in every outage, and is not searched.
+
+**Test.** `TestSkewThatPassesTheLimitBrieflyDoublesNoMessage` failed before. In the case, doubled messages fell from 56 to 0, and 2 of 6 answers became partial.
+
+**What remains.** An answer with only the sender's trace is still `complete`, and shows the message as missed by its receiver's tap.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	. "kilntrace/internal/sim/journeytest"
 )
 
@@ -36,6 +37,25 @@ func TestLatencyOfAOneWayMessageIsNoClockOffset(t *testing.T) {
 			if deviation.Abs() > uncertainty+Transit || uncertainty > test.maxUncertainty || test.hasRoundTrip && deviation.Abs() > millisecond {
 				t.Errorf("with %+v the offset is wrong by %s, with an uncertainty of %s", test, deviation, uncertainty)
 			}
+		}
+	}
+}
+
+// The clock of one host is 1.9 s ahead, and its tap stamps the alarms of 300 ms at the end of that time.
+func TestSkewThatPassesTheLimitBrieflyDoublesNoMessage(t *testing.T) {
+	for stalledHost, expected := range map[Host]timeline.Reason{Gateway: timeline.ClockSkew, Timetable: timeline.NotUnderstood} {
+		site, _, inner := newJourneySite(t, BinaryUDP, 2*millisecond)
+		for _, journey := range listJourneys(200, 50*millisecond, 0) {
+			site.Offsets[stalledHost] = 1900 * millisecond
+			if journey.Train >= 100 && journey.Train < 106 {
+				site.Offsets[stalledHost] += time.Duration(106-journey.Train) * 49 * millisecond
+			}
+			inner.Send(journey.Time, Client, Message{Type: "Alarm", Train: journey.Train}, BothTaps)
+		}
+		checkAnswer(t, site.Explain(50*second, 62*second, selectTrain(40)), "complete; Alarm 40")
+		answer := site.Explain(50*second, 62*second, selectTrain(100))
+		if len(answer.Missing) == 0 || answer.Missing[0].Reason != string(expected) {
+			t.Errorf("with a stall at %s the answer is %q, expected it to name %s", stalledHost, DescribeAnswer(answer), expected)
 		}
 	}
 }

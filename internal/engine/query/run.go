@@ -129,6 +129,11 @@ func (r *hostReader) explainAbsence(probe stitch.Probe) (stitch.Match, error) {
 		if err := r.requireSkewedCoverage(probe); err != nil {
 			return stitch.Match{}, err
 		}
+		if len(r.missing) == 0 {
+			if err := r.requireNoDistantCopy(probe); err != nil {
+				return stitch.Match{}, err
+			}
+		}
 	}
 	possibleLoss, err := r.listPossibleLoss([]int64{probe.Time})
 	return stitch.Match{PossibleLoss: possibleLoss}, err

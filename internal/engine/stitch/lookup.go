@@ -215,7 +215,8 @@ func (e *end) mayBeOneWay() bool {
 
 func (e *end) newOppositeProbe() Probe {
 	probe := NewProbe(e.Event.Peer, e.Event)
-	probe.Outbound, probe.Radius, probe.MayBeOneWay = !probe.Outbound, MaxSkew, e.mayBeOneWay()
+	probe.Outbound, probe.Radius = !probe.Outbound, MaxSkew
+	probe.IsReply, probe.MayBeOneWay = e.Kind == wire.KindReply, e.mayBeOneWay()
 	if probe.Lost {
 		probe.Radius = min(e.Event.Uncertainty+lostSkew, MaxSkew)
 	}

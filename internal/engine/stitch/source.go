@@ -33,6 +33,7 @@ type Probe struct {
 	Lost     bool
 	// OmitsMismatches leaves Match.Mismatches empty, for a run that no trace holds.
 	OmitsMismatches bool
+	IsReply         bool // only of the lookup of an opposite end
 	// MayBeOneWay says that the sender's run has no captured reply, so that only other traffic can tell delay from skew.
 	MayBeOneWay bool
 	// Digest is 0, or the result of digestDatagram. It distinguishes the datagrams of two VLANs that have one ID.
