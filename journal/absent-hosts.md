@@ -41,3 +41,6 @@ The national site asks that under 10% of the traces which avoid the stopped host
 
 Queries by type alone are already 19 to 36%, and a stopped host's tap may hold a match of theirs. Most other ranges are 0.8 to 6 s long: a host of the trace has a sparse flow to the stopped one, on which its tap may have missed a whole exchange.
 A later packet of that flow would disprove this, which could remove those ranges, but not the ones around losses, nor the queries by type. Under 10% needs an answer that does not depend on messages outside its trace, which the calibration of a tile contradicts.
+
+The most that a later packet can gain was measured with an unsound build in which every flow counts as confirmed (`confirmsFlows`). In one run of `known-stopped-agent-taints-other-traces`, on a busy machine,
+14 of 20 answers were still partial, against the tester's 18 of 20. It was therefore not built: it would also make each delta near a stopped host await later tiles.
