@@ -61,7 +61,7 @@ On the unused seeds 72101 to 72108 (random applications, `field-links`), wrong t
 The second attempt above was built again in a narrower form. Only the sender's lookup of an event, or of a call without a captured reply, measures the clocks (`Probe.NeedsOffset`), and only if the raw times are over 10 ms apart.
 It uses `BoundOffset`, which first reads the past. The trace takes that offset if a round trip gave it, and if the typical transit contradicts it. Without a round trip, the distance is added to the uncertainty.
 
-**Test.** `TestLatencyOfAOneWayMessageIsNoClockOffset` failed before. In the case, wrong traces fell from 167 of 363 to 0.
+**Test.** `TestLatencyOfAOneWayMessageIsNoClockOffset` failed before. In the case, wrong traces fell from 167 of 363 to 0. On the unused seeds 73101 to 73108 they fell from 654 of 2,752 (35 to 221 a seed) to 0.
 
 **Cost.** None for messages within 10 ms. Beyond that, a one-way message needs both lookups, and one estimate for its tile and pair of hosts. A clock step within a trace is still not represented.
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	. "kilntrace/internal/sim/journeytest"
 )
@@ -58,4 +59,23 @@ func TestSkewThatPassesTheLimitBrieflyDoublesNoMessage(t *testing.T) {
 			t.Errorf("with a stall at %s the answer is %q, expected it to name %s", stalledHost, DescribeAnswer(answer), expected)
 		}
 	}
+}
+
+// The clock of Gateway steps forward by 20 ms after it has received the reply of Timetable. Their next exchange shows the step.
+func TestClockStepWithinATraceLengthensNoTime(t *testing.T) {
+	site, outer, inner := newJourneySite(t, BinaryTCP, 2*millisecond)
+	const start = 50010 * millisecond
+	outer.Send(start, Client, Message{Type: "PlanJourney", CallID: 1, Train: 1}, BothTaps)
+	inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", CallID: 1, Train: 1}, BothTaps)
+	inner.Send(start+GatewayDelay+2*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+	site.Offsets[Gateway] = 20 * millisecond
+	outer.Send(start+3*millisecond, Server, Message{Type: "Ok", CallID: 1}, BothTaps)
+	AddJourneys(outer, inner, Journey{Time: start + 4*millisecond, ServiceTime: 2 * millisecond, Train: 2})
+	found := site.Explain(50*second, 51*second, selectTrain(1)).Traces[0]
+	duration := time.Duration(found.Steps[len(found.Steps)-1].SendTime - found.Steps[0].ReceiveTime)
+	testutil.ExpectFailure(t, "moved-times", func(t testing.TB) {
+		if duration > 4*millisecond+time.Duration(found.Clocks[0].UncertaintyNS) {
+			t.Errorf("the request lasts %s with the clocks %+v, expected 3 ms", duration, found.Clocks)
+		}
+	})
 }
