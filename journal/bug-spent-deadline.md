@@ -34,3 +34,6 @@ in 79 of 80 requests, below its floor.
 
 With the early exits, on eight unused seeds (5101 to 5108, random applications from spans, 12 hosts), stated causes went from 214 to 215 of 241 in `full` and from 360 to 362 of 480 in `host-death`. No confident cause was
 wrong, and those of `full` fell from 135 to 128.
+
+**Narrowed later.** A mined call expires under a spent deadline only if the earlier calls used at least half of the elapsed time (`EstimateDeadline`).
+Without that, `query.TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest` failed.

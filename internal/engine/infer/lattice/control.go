@@ -284,7 +284,9 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 // executeParallel executes a fork. The run's reply bounds its branches unless one of them sends that, so the two are searched separately.
 func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, states []state) []state {
 	var exited []state
-	if instruction.ExitsAtFailure && b.showsFailure && (f.call != nil || b.reply != assign.None && !b.Window.Events[b.reply].IsSuccess) {
+	outerSkipsExits := f.skipsExits
+	f.skipsExits = instruction.HasOnlyAssumedExits && f.program.Mined && !b.followsReceivedFailure()
+	if instruction.ExitsAtFailure && !f.skipsExits && b.showsFailure && (f.call != nil || b.reply != assign.None && !b.Window.Events[b.reply].IsSuccess) {
 		exited = keepStates(b.copyStates(states, 0), func(s *state) bool { return s.bounded })
 		for index := range exited {
 			exited[index].bounded = false
@@ -295,6 +297,7 @@ func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, st
 		states[index].bounded = states[index].bounded && (!instruction.Replies || instruction.ExitsAtFailure)
 	}
 	states = b.executeBranches(f, instruction, states)
+	f.skipsExits = outerSkipsExits
 	return b.concatenateStates(exited, b.concatenateStates(b.exitUnprofiled(f, states), states))
 }
 

@@ -3,6 +3,7 @@ package lattice
 import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
 )
 
 // A handler can fail at the first failure of a fanout, and leave its other calls open. Only a run whose captured reply is a failure has these paths.
@@ -10,6 +11,21 @@ import (
 // mayLeaveCallsOpen reports whether call is a fanout that the run need not await. A structure states that it does.
 func (b *Builder) mayLeaveCallsOpen(call *program.Instruction) bool {
 	return call.FanoutAll && call.IsMined && b.hasFailureReply()
+}
+
+// followsReceivedFailure reports whether the run's reply is a failure that directly follows a received one. Without that sign, an exit
+// that the profile lacks would fit any failure after a wait.
+func (b *Builder) followsReceivedFailure() bool {
+	if !b.hasFailureReply() {
+		return false
+	}
+	events := b.Window.Events
+	for index := b.reply - 1; index >= 0 && events[index].Time > events[b.reply].Time-maxReorder; index-- {
+		if event := &events[index]; !event.IsOutbound && event.Kind == wire.KindReply && (event.IsFailure || event.IsConnectionFailure()) {
+			return true
+		}
+	}
+	return false
 }
 
 // outlastsReply reports whether call is open when the run replies.
@@ -57,7 +73,8 @@ func (b *Builder) endEarlyFanout(states []state) []state {
 		return states
 	}
 	return keepStates(states, func(s *state) bool {
-		isKept := !s.hasUnawaitedCall || b.Window.Library.IsFailureOutcome(s.previous)
+		// The calls of a fanout time out together.
+		isKept := !s.hasUnawaitedCall || s.previous != program.Timeout && b.Window.Library.IsFailureOutcome(s.previous)
 		s.hasUnawaitedCall = false
 		return isKept
 	})

@@ -168,12 +168,14 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 	return block
 }
 
-// markEarlyReplies sets ExitsAtFailure of fork, and HasConcurrentReply of its messages.
+// markEarlyReplies sets ExitsAtFailure and HasOnlyAssumedExits of fork, and HasConcurrentReply of its messages.
 func markEarlyReplies(fork *Instruction, messages []*Instruction) {
 	fork.ExitsAtFailure = true
+	fork.HasOnlyAssumedExits = slices.ContainsFunc(messages, func(message *Instruction) bool { return message.Operation == Call })
 	for index, message := range messages {
 		if message.Operation == Reply {
 			fork.ExitsAtFailure = fork.ExitsAtFailure && message.Failure
+			fork.HasOnlyAssumedExits = fork.HasOnlyAssumedExits && message.Failure && !message.IsProfiled
 			message.HasConcurrentReply = slices.ContainsFunc(messages[index+1:], func(later *Instruction) bool {
 				return later.Operation == Reply && later.IsConcurrentWith(message)
 			})

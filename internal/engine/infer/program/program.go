@@ -73,6 +73,8 @@ type Instruction struct {
 	// ExitsAtFailure: it is a Parallel whose replies are all failures. HasConcurrentReply: it is a Reply, and a later branch
 	// of a Parallel around it holds another.
 	ExitsAtFailure, HasConcurrentReply bool
+	// HasOnlyAssumedExits: ExitsAtFailure holds, it has a call, and the profile has none of those replies.
+	HasOnlyAssumedExits bool
 	// IsReaction: the message is a failure in a branch that seems to be taken only after another failure.
 	IsReaction bool
 	IsProfiled bool // the profile has the message

@@ -51,6 +51,8 @@ func (h *Handler) EstimateDeadline(call *Instruction, spent, elapsed delay.Ticks
 		if spent > 2*tolerance && max(elapsed-call.Timeout, call.Timeout-elapsed) < tolerance && slices.Contains(h.Messages, call) {
 			return sharedDeadlineProbability
 		}
+	case 2*spent < elapsed:
+		// The call has had most of the time, so a timeout of its own explains it. Any equal request could take it for its last one.
 	case call.IsMined && spent > h.Duration && h.IsOverdue(elapsed):
 		return sharedDeadlineProbability
 	case call.IsMined && elapsed > h.Duration:
