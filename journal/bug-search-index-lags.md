@@ -30,23 +30,30 @@ Cores for the entries of one slot of 600 hosts (`storm`, seed 4410, one process,
 
 ## On a small overloaded cluster
 
-60 hosts in a storm (seed 7311), on three collectors with `GOMAXPROCS=1`, which store about a third of the decisions. One run each, on a machine whose load varied. The site has about 25,000 failure messages in 10 s.
+60 hosts in a storm (seed 7311), on three collectors with `GOMAXPROCS=1`, which store about a third of the decisions. One run each, on a machine whose load varied. The site has about 30,000 failure messages in 10 s.
 
 | build | failures in each 10 s, at the end of the run | handlers' share of the processor time | tiles with decisions after 65 s |
 |---|---|--:|--:|
-| Before | not kept; 10,556 findings in all | | 7,440 |
+| Before | 8,400; 0; 222; 0; 1,917; 0 after 65 s | | 8,936; 7,440 in another run |
 | Whole entries for solved slots, preliminary ones at the priority of hot decisions | 22,607; 8,991; 7,288; 1,600; 0 after 55 s | 22% | 5,288 (another run) |
 | Only preliminary entries under overload, at the priority of deltas | 24,941; 24,560; 30,125; 24,975; 21,991; 3,795 after 65 s | 12% | 5,472 |
+| The same again, while other jobs took more of the machine | 27,382; 29,104; 30,080; 26,828; 0; 0 | | 4,720 |
+| With one time limit for all reads of a live build | 29,897; 29,690; 30,177; 30,027; 27,869; 4,944 | | 5,776 |
 
 The second row failed twice. Hot decisions took every core, so the cheap entries starved. And 54% of the whole entries' time solved skipped tiles, mostly for the witness of a lost reply.
+The fourth was 27 s behind, and the last 13 s. The probable cause is that each extension of a rollup waited 2 s more for a core.
 
-**Cost.** The index now takes cores in a storm, which it did not while it was paused: a quarter fewer tiles had decisions here. A preliminary entry is computed again later.
+A healthy site of that size (seed 7312) was not saturated, and had a lag of 9 to 20 s, against 14 to 15 s before, at another phase of the blocks. Its searches had the same counts.
+With `--cache-size 2MiB`, nine searches of an imported outage on three collectors equalled that of the files, byte for byte.
+
+**Cost.** The index now takes cores in a storm, which it did not while it was paused: 22 to 47% fewer tiles had decisions here. A preliminary entry is computed again later.
 
 **Tests.** Those of `preliminary_test.go`, and `checkOverloadedPasses`, which required that no handler runs under overload, and now requires one for each slot.
 
 ## Left
 
-- Nothing was run at 600 hosts on a cluster.
+- Nothing was run at 600 hosts on a cluster, and no healthy cluster that skips a few tiles.
+- 100 s after that storm had ended, the three busy cores had not completed a window of 20 s in it. Most incidents in preliminary time have half their confidence.
 - `search_index_lag_seconds` is the age of the earliest block that is not *wholly* indexed, so it still grows for as long as decisions are shed.
 - Without decisions, a host has no refusals and no waits, and its blocked flows count only the calls that were transmitted. With all hosts so, `host-death` at 12 hosts showed one of two dead hosts, and `visible-hang` no incident.
 - A whole entry still decodes all decisions (0.3 to 0.4 cores), and restores the tiles of callers for its witness. Most tiles have a failure, whose run needs that decoding anyway.

@@ -18,7 +18,8 @@ const (
 	maxConcurrentFetches = 32
 	// maxLiveSolves is the number of entries without decisions, of one slot and collector, that a live search computes.
 	maxLiveSolves = 8
-	// maxLiveComputeTime is how much longer than its wait a read of class liveIndex computes entries.
+	// maxLiveComputeTime is how much longer than its wait a read of class liveIndex computes entries. The wait is negative
+	// in the later reads of a rollup, so all of them share that time.
 	maxLiveComputeTime = 2 * time.Second
 	// expiryReach is the distance from expired time within which each step of expiry outdates the entries of every host.
 	expiryReach  = 2 * timeline.SlotLength
@@ -33,7 +34,7 @@ func (t indexContext) readEntries(ctx context.Context, request entriesRequest) (
 	computeCtx := ctx
 	if t.class == liveIndex {
 		var cancel context.CancelFunc
-		computeCtx, cancel = context.WithTimeout(ctx, max(request.Limits.Wait, 0)+maxLiveComputeTime)
+		computeCtx, cancel = context.WithTimeout(ctx, request.Limits.Wait+maxLiveComputeTime)
 		defer cancel()
 	}
 	for hosts := request.Hosts; ; mayFetch = false {

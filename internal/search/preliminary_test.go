@@ -255,6 +255,14 @@ func TestLiveBlockIsBuiltWithoutAFreeCore(t *testing.T) {
 	}
 }
 
+func TestLiveBuildComputesNoEntryAfterItsTime(t *testing.T) {
+	t.Parallel()
+	f := newWorkloadFixture(t, smallStorm)
+	if f.buildBlock(t, liveIndex, -time.Hour); f.entries.putCount.Load() != 0 {
+		t.Errorf("%d entries are computed, expected none", f.entries.putCount.Load())
+	}
+}
+
 func TestArrivingEntriesDoNotPostponeALiveBlock(t *testing.T) {
 	queue, live := newBlockQueue(), index.BlockAt(time.Now().UnixNano())
 	old := live - 1000
