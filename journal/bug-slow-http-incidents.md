@@ -16,3 +16,4 @@ That is cubic in the length of the outage.
 
 **Left.** Twice the outage still takes 2.7 times as long. Of the 47 s, 13 replay connections in the decoder, of which 7 search 125 s back for the start of each, and 11 follow each open block to its end from every tile.
 Each of these reads at most 125 s, so the growth should become linear beyond that; this was not measured.
+`TestFollowingABlockFromEachTileIsLinearInItsLength` is the expected failure.

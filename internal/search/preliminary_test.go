@@ -185,6 +185,25 @@ func TestDeltasAloneShowADeadHost(t *testing.T) {
 	}
 }
 
+func TestDeltasAloneShowAHungComponent(t *testing.T) {
+	t.Parallel()
+	f := newWorkloadFixture(t, scenario.Options{Scenario: "visible-hang", HostCount: 12, HostRate: 200, Seed: 4, ProfileMessages: 20_000})
+	f.indexSlots(t, skipAll)
+	f.buildBlocks(t)
+	countIncidents := func(service *Service) int {
+		builder, result := scanSpan(t, service, getHull(f.node.Extents))
+		incidents, err := builder.groupIncidents(t.Context(), result)
+		testutil.NoError(t, err)
+		return len(incidents)
+	}
+	actual, expected := countIncidents(f.Service), countIncidents(f.eager)
+	testutil.ExpectFailure(t, "search-lags-in-overload", func(t testing.TB) {
+		if actual < expected {
+			t.Errorf("there are %d incidents, expected the %d of the whole index", actual, expected)
+		}
+	})
+}
+
 // readCounter counts the reads of entries.
 type readCounter struct {
 	EntryStore

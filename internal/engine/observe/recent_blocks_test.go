@@ -105,3 +105,34 @@ func TestSearchForBlocksScansNoTileForEachAbandonedHandshake(t *testing.T) {
 		t.Errorf("the search probes %d tiles, expected at most one for each of %d handshakes", *store.probeCount, attemptCount)
 	}
 }
+
+func TestFollowingABlockFromEachTileIsLinearInItsLength(t *testing.T) {
+	countLookups := func(length time.Duration) int {
+		site := journeytest.NewSite(t, journeytest.HTTP, time.Millisecond, length)
+		connection := site.Connect(time.Second, journeytest.Timetable)
+		for delay := 200 * time.Millisecond; delay < length-2*time.Second; delay *= 2 {
+			connection.Transmit(2*time.Second+delay, journeytest.Client, journeytest.Message{Type: "GetTrain"}, journeytest.SenderTap)
+		}
+		site.NewEngine()
+		observer, host := observe.NewObserver(site.Model), deployment.HostIndex(journeytest.Gateway)
+		store := lookupCountingStore{observe.NewMemoryStore(t.Context(), observer, site), new(int)}
+		span, followingCount := journeytest.NewRange(4*time.Second, length), 0
+		for tile := timeline.TileAt(span.Start); tile < timeline.TileAt(span.End); tile++ {
+			blocks, _, err := observer.ListRecentBlocks(store, host, tile)
+			if testutil.NoError(t, err); len(blocks) != 1 {
+				t.Fatalf("tile %d has %d blocks, expected 1", tile, len(blocks))
+			}
+			*store.lookupCount = 0
+			_, err = observer.FindFinalBlock(store, host, blocks[0], tile)
+			testutil.NoError(t, err)
+			followingCount += *store.lookupCount
+		}
+		return followingCount
+	}
+	shortCount, longCount := countLookups(30*time.Second), countLookups(time.Minute)
+	testutil.ExpectFailure(t, "slow-http-incidents", func(t testing.TB) {
+		if 2*longCount > 5*shortCount {
+			t.Errorf("twice the outage takes %d lookups instead of %d, expected at most 2.5 times as many", longCount, shortCount)
+		}
+	})
+}
