@@ -17,3 +17,5 @@ takes 4 s to fail. `incidents` builds such entries; the metric reads only stored
 Test: `TestAlertAwaitsTheFindingsOfItsHostForALimitedTime`. It uses the new method, so only the case was seen to fail without the fix.
 
 **Cost.** The alert for a component whose own agent or index lags comes up to 30 s later. If the lag lasts longer, a healthy relay is still stated.
+
+**A related fault.** A `not_indexed` range was taken for an absent capture, so an interrupted link was `host_unreachable` while its entries were preliminary. Test: `TestUnindexedCaptureIsNoSignOfADeadHost`.

@@ -29,3 +29,14 @@ func TestAlertAwaitsTheFindingsOfItsHostForALimitedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestUnindexedCaptureIsNoSignOfADeadHost(t *testing.T) {
+	for reason, expected := range map[timeline.Reason]Kind{index.NotIndexed: LinkInterrupted, timeline.NotFlushed: HostUnreachable} {
+		symptoms := makeSeries(index.Unacknowledged, "h", "a", "", 10, 20, 30)
+		site := newMinuteSite(symptoms)
+		site.ListMissingReasons = func(string, int64) []timeline.Reason { return []timeline.Reason{reason} }
+		if incidents := site.groupSymptoms(symptoms); len(incidents) != 1 || incidents[0].Kind != expected {
+			t.Errorf("with a range that is %s the incidents are %+v, expected one that is %s", reason, incidents, expected)
+		}
+	}
+}

@@ -44,7 +44,9 @@ func (f *fault) listEvidence() (evidence []string) {
 	if f.category == silenceCategory && slices.Equal(listNames(f.symptoms, getWitness), hosts) {
 		evidence = append(evidence, "these calls are inferred, so another component of the host can be the faulty one")
 	}
-	if f.mayAwaitUnseenCall() {
+	if f.mayAwaitUnseenCall() && slices.Contains(f.listMissingReasons(), index.NotIndexed) {
+		evidence = append(evidence, "its own capture is not wholly indexed, so it can be waiting for another host")
+	} else if f.mayAwaitUnseenCall() {
 		evidence = append(evidence, "its own capture is missing, so it can be down, or waiting for another host")
 	}
 	return evidence
@@ -70,7 +72,7 @@ func (f *fault) listMissingReasons() []timeline.Reason {
 // lacksCapture reports whether no tap shows that the host of f is running.
 func (f *fault) lacksCapture() bool {
 	return !f.suspect.site.HasTap(f.suspect.host) || slices.ContainsFunc(f.listMissingReasons(), func(reason timeline.Reason) bool {
-		return reason != timeline.ClockSkew && reason != timeline.NotUnderstood
+		return reason != timeline.ClockSkew && reason != timeline.NotUnderstood && reason != index.NotIndexed
 	})
 }
 
