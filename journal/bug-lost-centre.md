@@ -1,10 +1,10 @@
-# After the loss of a centre, a new spool could not take over a host
+# After the loss of a centre, a new spool cannot take over a host
 
 Listed as `lost-centre` since two centres exist. The agent spooled until an operator had removed the lost collectors, and dropped packets once its spool was full.
 
 **Cause.** A takeover needs the previous epoch's watermark, and two silent collectors may hold both copies of a later segment. A lost centre looks like a cut link, behind which the previous agent may still be uploading.
 
-**Fix.** If the silent collectors are exactly one zone beside a tiebreaker, a live epoch that began after the last known segment of the previous one takes over, from its own start. The earlier time keeps its owner.
+**An attempt, in `b7a03530`, was undone.** If the silent collectors are exactly one zone beside a tiebreaker, a live epoch that began after the last known segment of the previous one takes over, from its own start. The earlier time keeps its owner.
 The claim is recorded as unconfirmed. A collector that returns with segments of the previous epoch after that point records a dispute, so both captures are kept, reads are partial, and `epoch prefer` selects one.
 
 | Option | Assessment, by reasoning |
@@ -17,4 +17,7 @@ The claim is recorded as unconfirmed. A collector that returns with segments of 
 
 **Cost.** If a second agent with the name of a running one starts during a cut, and the first reaches only the other centre, its capture is served as complete until the link returns. The claim has a new field under protocol 6.
 
-**What remains.** A standby agent that ran beside the previous one, and an import into the previous agent's future, still wait for the centre or its removal.
+**Left open by it.** A standby agent that ran beside the previous one, and an import into the previous agent's future, still wait for the centre or its removal.
+
+**Why it was undone.** An independent tester (a model) of these changes made it hide acknowledged packets for good, in two ways: the cut-off centre returns after `--retention`, which deletes its segments before they are disputed (7 of 7 runs with a restart); or 16 further new spools push out the record of the claim (2 of 2). A patch for both worked, but the cost above would have stayed.
+A wrong `complete` answer is worse than an agent that spools until an operator acts, so the bug is open again, with its expected failure.

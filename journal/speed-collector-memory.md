@@ -51,3 +51,8 @@ So **5 GiB is no bound**: the goal is never below 125% of the live heap, and not
 - That the releases would shrink the cache of a large site. It stays full, also when healthy, and covers more time instead. The live heap is 2.3 GB: 1.6 of cache, and 0.65 of the solver's scratch memory and tile indexes.
 - That the backfill may release every distant result. The searches of quiet hosts read the same old tiles for each new one, up to 19 times. A result that is computed far from the position now stays.
 - That lookups are worth a new cache. The map takes 2% of a healthy collector, and the versions of the inputs 1.6%. Computing those lazily needs the catalog of an earlier generation, and was not built.
+
+## The reserve was removed
+
+The further room for a large heap (`0c9425c8`, halved in `2a71708d`) halved garbage collection in a storm, but did not bring that storm within 24 cores, and it weakened the promise of a heap of 3.25 GiB.
+With it, `connectors-large-upload-exhausts-collector-memory` peaked at 4,222 and 4,257 MiB against 3,667 and 3,800 for `7b392ee0`, and once at 5,171, which fails that case. A storm reached 5.2 GiB on separate machines, and 6.1 GiB on 24 cores. The figures above, and those of `ee040fa3` and `7e4be3f0` in time-table-of-revision-6.md, are with the reserve.

@@ -39,7 +39,7 @@ func newCollectorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			gctune.Tune(gctune.Budget{Minimum: 64 << 20, Maximum: queryOptions.CacheSize + 7<<28, Reserve: queryOptions.CacheSize / 2})
+			gctune.Tune(gctune.Budget{Minimum: 64 << 20, Maximum: queryOptions.CacheSize + 7<<28})
 			node, err := collector.Open(config)
 			if err != nil {
 				return err

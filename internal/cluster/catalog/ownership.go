@@ -15,7 +15,7 @@ import (
 // it. Readers require two, so none has seen data for it. A takeover establishes that in three steps:
 // Fence stops the host's uploads, the claimant collects the watermarks of the current owners, and
 // Claim takes what lies above them. The exceptions are Claim.Downtime, for which no reader has seen packets either,
-// a Preference, and Claim.IsUnconfirmed, after which the segments of a silent zone become a Dispute.
+// and a Preference.
 type Host struct {
 	Version uint64 // the index of the last change
 	Fenced  bool   // a takeover is in progress; any claim ends it
@@ -60,12 +60,6 @@ type EpochEnd struct {
 	Epoch uint64
 	End   int64
 	Index uint64
-	// IsTakeover says that another epoch has claimed the time from End on.
-	IsTakeover bool `json:",omitempty"`
-}
-
-func (h Host) addUnconfirmedEnd(added EpochEnd) []EpochEnd {
-	return append(slices.Clip(h.UnconfirmedEnds[max(0, len(h.UnconfirmedEnds)-maxUnconfirmedEnds+1):]), added)
 }
 
 // Span is a range and its owner.
@@ -95,9 +89,6 @@ type Claim struct {
 	// Downtime is further time that Epoch gets, since its owners have recorded it as uncovered. It requires
 	// State.HasProtocol3.
 	Downtime []timeline.Range `json:"downtime,omitempty"`
-	// IsUnconfirmed says that a silent zone may have segments above Watermarks. It adds to Host.UnconfirmedEnds, and requires
-	// State.HasProtocol6.
-	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 	// Skipped adds to Host.Skipped. It requires State.HasProtocol6.
 	Skipped []timeline.Range `json:"skipped,omitempty"`
 }

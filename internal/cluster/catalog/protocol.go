@@ -20,7 +20,7 @@ func (c Command) needsProtocol5() bool {
 // needsProtocol6 reports whether a replica of protocol 5 would skip c, or apply it differently.
 func (c Command) needsProtocol6() bool {
 	return c.Archive != nil && (c.Archive.Rewrite != nil || c.Archive.Restore != nil || c.Archive.Fill != nil || c.Archive.Adopt != nil) ||
-		c.IsRecovery || c.RecoveredAt != 0 || c.Promote != nil || c.Claim != nil && (c.Claim.Skipped != nil || c.Claim.IsUnconfirmed) ||
+		c.IsRecovery || c.RecoveredAt != 0 || c.Promote != nil || c.Claim != nil && c.Claim.Skipped != nil ||
 		c.Publish != nil && c.Publish.IsInherited || c.Announce != nil && c.Announce.IsInherited
 }
 

@@ -298,11 +298,6 @@ func (s *State) applyClaim(claim Claim) {
 	host.Fenced = false
 	host.RepeatedImports = host.listRepeatedImports(claim)
 	host.ImportIndex = max(host.ImportIndex, claim.StartIndex)
-	if claim.IsUnconfirmed {
-		for _, span := range host.ListContested(claim.Epoch) {
-			host.UnconfirmedEnds = host.addUnconfirmedEnd(EpochEnd{span.Epoch, max(span.Start, claim.Watermarks[span.Epoch]), s.Index, true})
-		}
-	}
 	host.Spans = host.applyClaim(claim)
 	if len(claim.Skipped) > 0 {
 		if host.Skipped = timeline.MergeRanges(slices.Concat(host.Skipped, claim.Skipped)); !s.NeedsRestoration() {
@@ -320,7 +315,8 @@ func (s *State) applyEnd(epoch api.Epoch, repeated timeline.Range, isUnconfirmed
 	}
 	host.Fenced = false
 	if isUnconfirmed {
-		host.UnconfirmedEnds = host.addUnconfirmedEnd(EpochEnd{Epoch: epoch.ID, End: epoch.End, Index: s.Index})
+		kept := host.UnconfirmedEnds[max(0, len(host.UnconfirmedEnds)-maxUnconfirmedEnds+1):]
+		host.UnconfirmedEnds = append(slices.Clip(kept), EpochEnd{epoch.ID, epoch.End, s.Index})
 	}
 	host.Spans = host.applyEnd(epoch)
 	host.Repeated = host.addRepeated(repeated)

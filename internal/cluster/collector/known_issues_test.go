@@ -10,6 +10,21 @@ import (
 	"kilntrace/internal/cluster/collector/collectortest"
 )
 
+func TestNewSpoolTakesOverAHostAfterTheLossOfACentre(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := startFixture(t, 5, configureCentres(2, nil))
+		first, second := makeLiveEpoch(1, 0), makeLiveEpoch(2, 8)
+		f.uploadTiles(first, 0, 4)
+		time.Sleep(5 * time.Second)
+		f.Stop(2, 3)
+		time.Sleep(time.Minute)
+		f.uploadTiles(first, 4, 8)
+		time.Sleep(time.Minute)
+		_, err := f.tryUpload(second, makeSegments(t, second, 8, 12))
+		testutil.ExpectFailure(t, "lost-centre", func(t testing.TB) { requireSuccess(t, err) })
+	})
+}
+
 func TestCloneOfADisconnectedAgentHidesNoPackets(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		f := startCloneFixture(t)
@@ -56,17 +71,5 @@ func TestHoldIsInBothCentresWhileTheTiebreakerIsLost(t *testing.T) {
 				t.Error("the other centre lacks the acknowledged hold")
 			}
 		})
-	})
-}
-
-func TestStandbyAgentTakesOverAHostAfterTheLossOfACentre(t *testing.T) {
-	collectortest.RunVirtual(t, func(t *testing.T) {
-		f, standby := startCentres(t), makeLiveEpoch(2, 0)
-		f.uploadTiles(makeLiveEpoch(1, 0), 0, 4)
-		time.Sleep(5 * time.Second)
-		f.Stop(2, 3)
-		time.Sleep(20 * time.Second)
-		_, err := f.tryUpload(standby, makeSegments(t, standby, 4, 8))
-		testutil.ExpectFailure(t, "lost-centre", func(t testing.TB) { requireSuccess(t, err) })
 	})
 }

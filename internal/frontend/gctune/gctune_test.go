@@ -10,12 +10,3 @@ func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 		}
 	}
 }
-
-func TestReserveIsUsedOnlyByALargeLiveHeap(t *testing.T) {
-	budget := Budget{Minimum: 64 << 20, Maximum: 3 << 30, Reserve: 1 << 30}
-	for liveSize, expected := range map[int64]int{1 << 30: 200, 2 << 30: 100, 5 << 29: 60, 4 << 30: 25} {
-		if actual := budget.computeGCPercent(liveSize); actual != expected {
-			t.Errorf("GOGC is %d at %d live bytes, expected %d", actual, liveSize, expected)
-		}
-	}
-}

@@ -45,12 +45,9 @@ func (s *Service) endEpoch(ctx context.Context, epoch api.Epoch, host catalog.Ho
 	return err
 }
 
-// restoreEndedEpochs claims again, until ctx ends, the time that an unconfirmed end has released below a local watermark. It
-// also calls disputeTakeovers.
+// restoreEndedEpochs claims again, until ctx ends, the time that an unconfirmed end has released below a local watermark.
 func (s *Service) restoreEndedEpochs(ctx context.Context) {
-	var checkCounts map[catalog.EpochEnd]int
 	for wait.SleepUntilTick(ctx, endCheckInterval) {
-		checkCounts = s.disputeTakeovers(ctx, checkCounts)
 		if _, found := s.findReleasedRange(s.cluster.GetState()); !found {
 			continue
 		}

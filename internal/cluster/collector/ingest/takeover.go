@@ -295,15 +295,12 @@ func (s *Service) prepareClaim(ctx context.Context, state *catalog.State,
 		request.FenceIndex = host.Version
 	}
 	progress, gatherErr := s.gatherWatermarks(ctx, state, request)
-	// A live agent that has started after the last known segment of another is its successor, unless the lost zone shows otherwise later.
-	_, isSuccessor := errors.AsType[lostZoneError](gatherErr)
-	isSuccessor = isSuccessor && epoch.End == api.OpenEnd && state.HasProtocol6()
 	for i, span := range contested {
 		claim.Watermarks[span.Epoch] = progress[i].End
 		if progress[i].End >= span.End {
 			continue
 		}
-		isTakeover, isSuccessor = true, isSuccessor && span.End == api.OpenEnd && progress[i].End <= epoch.Start+timeline.TileLength
+		isTakeover = true
 		if progress[i].IsActive() {
 			return claim, true, activeEpochError{
 				api.Errorf(http.StatusConflict, "another agent (epoch %016x) is uploading as this host", span.Epoch),
@@ -311,7 +308,7 @@ func (s *Service) prepareClaim(ctx context.Context, state *catalog.State,
 			}
 		}
 	}
-	if claim.IsUnconfirmed = isTakeover && isSuccessor; isTakeover && gatherErr != nil && !isSuccessor {
+	if isTakeover && gatherErr != nil {
 		return claim, true, gatherErr
 	}
 	return claim, isTakeover, nil

@@ -149,18 +149,6 @@ func (s *Service) fetchProgress(ctx context.Context, members []api.Member,
 	return responses
 }
 
-// lostZoneError says that the silent collectors are a whole zone, without which the cluster continues.
-type lostZoneError struct{ error }
-
-func (e lostZoneError) Unwrap() error { return e.error }
-
-func (s *Service) isLostZone(state *catalog.State, silent []api.Member) bool {
-	return len(state.Tiebreakers) > 0 && !slices.ContainsFunc(state.Roster.Members, func(member api.Member) bool {
-		isSilent := slices.Contains(silent, member)
-		return isSilent != member.SharesZone(silent[0]) || isSilent && !s.cluster.IsDown(member)
-	})
-}
-
 // gatherWatermarks returns the merged progress of request.Epochs. The error says why an acknowledged segment may lie above
 // those watermarks.
 func (s *Service) gatherWatermarks(ctx context.Context, state *catalog.State,
@@ -177,12 +165,8 @@ func (s *Service) gatherWatermarks(ctx context.Context, state *catalog.State,
 		return merged, nil
 	}
 	if len(silent) >= placement.AcknowledgeCount {
-		err := api.Errorf(http.StatusServiceUnavailable,
+		return merged, api.Errorf(http.StatusServiceUnavailable,
 			"%d unreachable collectors may hold later segments of the host's previous epoch", len(silent))
-		if s.isLostZone(state, silent) {
-			return merged, lostZoneError{err}
-		}
-		return merged, err
 	}
 	responders := slices.Collect(maps.Keys(responses))
 	completeCount, copyIndex := 0, uint64(0)
