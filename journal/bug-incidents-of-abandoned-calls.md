@@ -31,7 +31,12 @@ caller's own that did not await the call. The result is thus the same whichever 
 Wrong guess: that the time up to the cancellation shows a slow caller. Under periodic requests the solver gives a call that is 280 ms late to a later request. The time up to the reply holds either way.
 A fifth of those calls are in no run, so that incident has 94 of 120 requests.
 
-A callee is judged by the profile, so one that is always slower in production can still be `slow` if its callers give up. A hung gRPC stream ignores no FIN: if its deadline is unknown to the model and shorter than that percentile, it is no symptom.
+**A regression.** An independent tester (a model) of the engine found two faults that the percentile alone hid: a hung Node server, whose profile had 3% of slow calls from another caller, and a callee that took 85 ms instead
+of 4 under a shared deadline, as 2% of its profiled calls had. A call is now also late after four times the median, unless its run shows another reason to give it up: a parallel call that has failed, or a hedged one (`isCallNeeded`).
+Both scripts and their controls then held, and the recordings above were unchanged. Test: `TestSlowCallsInTheProfileHideNoTimeout`. Its first draft had a deadline of five medians and failed with the fix too: the
+duration of a handler adds up the delays of an early reply and of the last one, so for such a handler the bound is about eight medians. That sum also decides answers, and was left as it is.
+
+A callee is judged by the profile, so one that is always slower in production can still be `slow` if its callers give up. A hung server that reacts to the FIN, or a hung gRPC stream, is no symptom if its deadline is unknown to the model and below both bounds.
 
 ## Fallback to another address
 

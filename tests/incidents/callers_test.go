@@ -9,6 +9,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model"
 	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/search"
 	"kilntrace/internal/search/incident"
@@ -174,6 +175,36 @@ func TestRefusalOnOneAddressIsAnIncidentOnlyWithoutAFallback(t *testing.T) {
 		})
 		if actual := describeIncidents(incidents); !slices.Equal(actual, expected) {
 			t.Errorf("with hasFallback %t the incidents are %q, expected %q", hasFallback, actual, expected)
+		}
+	}
+}
+
+func TestSlowCallsInTheProfileHideNoTimeout(t *testing.T) {
+	const delay, deadline = journeytest.GatewayDelay, 10 * serviceTime
+	for name, c := range map[string]struct {
+		handleRequest func(j *journey, position int)
+		expected      []string
+	}{
+		"a deadline": {func(j *journey, _ int) { j.abandonCall(delay, deadline, true) }, []string{"app-2 stalled 120"}},
+		"a hedged call that wins": {func(j *journey, position int) {
+			if position%10 > 0 {
+				j.completeCall(delay, serviceTime)
+				return
+			}
+			j.closeConnection(j.sendCall(delay), deadline+delay, true)
+			j.completeCall(deadline-serviceTime, serviceTime)
+		}, nil},
+	} {
+		site := journeytest.NewSite(t, journeytest.HTTP, serviceTime, siteLength)
+		for _, rule := range site.Model.Rules {
+			for step := range model.WalkSteps(rule.Steps) {
+				if rule.Class == "Timetable" && step.Operation == model.Reply {
+					step.Delay[model.HistogramBin(int64(time.Second))] += step.Count / 20
+				}
+			}
+		}
+		if actual := describeIncidents(listSiteIncidents(t, site, c.handleRequest)); !slices.Equal(actual, c.expected) {
+			t.Errorf("%s: the incidents are %q, expected %q", name, actual, c.expected)
 		}
 	}
 }

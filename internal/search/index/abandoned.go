@@ -17,25 +17,49 @@ import (
 const (
 	// usualPercentile of the profiled delays gives the duration after which a callee is late. Fewer healthy calls exceed it than an incident needs.
 	usualPercentile = 99
+	// medianFactor times the median bounds that duration for a call that its caller still needed. The tail of a profile can be that of other
+	// callers or of rare inputs, and so exceed a deadline.
+	medianFactor = 4
 	// maxFallbackDelay bounds how long after a connection attempt a client sends its call to the next address. RFC 8305 waits 250 ms.
 	maxFallbackDelay = int64(500 * time.Millisecond)
 )
 
 // isLate reports whether duration exceeds what the profile has for call, or reaches a timeout of its caller.
-func (r *Rules) isLate(call *infer.Step, duration int64) bool {
+func (r *Rules) isLate(call *infer.Step, duration int64, isNeeded bool) bool {
 	timeout := r.getExpectation(call.From, call.Type).shortestTimeout
-	return call.Type == wire.UnknownType || duration > r.usualDurations[call.Type] || timeout > 0 && duration >= timeout-timeout/ledger.EarlyTimerDivisor
+	return call.Type == wire.UnknownType || duration > r.usualDurations[call.Type] || isNeeded && duration > medianFactor*r.medianDurations[call.Type] ||
+		timeout > 0 && duration >= timeout-timeout/ledger.EarlyTimerDivisor
 }
 
-// isAbandonedEarly reports whether the caller gave up the captured call before its callee was late, and that callee did not hang afterwards.
-func (r *Rules) isAbandonedEarly(call *infer.Step, lookup ledger.Lookup) bool {
-	end := lookup.AbandonTime
+// isCallNeeded reports whether run shows no other reason than time to give up its call at index at abandonTime: no other call of that activation
+// has failed by then, and none of its type has run beside it, as a hedged one does.
+func isCallNeeded(run *infer.Run, index int, abandonTime int64) bool {
+	call := &run.Steps[index]
+	for position := range run.Steps {
+		other := &run.Steps[position]
+		if position == index || other.Parent != call.Parent || other.Kind != wire.KindCall || other.SendTime > abandonTime {
+			continue
+		}
+		replyTime := findReplyTime(run, position)
+		if replyTime == wire.OpenEnd || replyTime < call.SendTime {
+			continue
+		} else if other.Type == call.Type || replyTime <= abandonTime && (other.Aborted || findCallFailure(run, position) != position) {
+			return false
+		}
+	}
+	return true
+}
+
+// isAbandonedEarly reports whether the caller gave up the captured call at index of run before its callee was late, and that callee did not
+// hang afterwards.
+func (r *Rules) isAbandonedEarly(run *infer.Run, index int, lookup ledger.Lookup) bool {
+	call, end := &run.Steps[index], lookup.AbandonTime
 	if end == 0 || lookup.IsCloseIgnored {
 		return false
 	} else if lookup.Reply != nil && isSlowReply(call.Event, lookup.Reply) {
 		end = lookup.Reply.Time
 	}
-	return !r.isLate(call, end-call.Event.GetEarliestWriteTime())
+	return !r.isLate(call, end-call.Event.GetEarliestWriteTime(), isCallNeeded(run, index, lookup.AbandonTime))
 }
 
 // attributeSpentTime returns the attribution of what has taken most of the time of the activation that gave up the call at index at
@@ -45,7 +69,7 @@ func (b *entryBuilder) attributeSpentTime(run *infer.Run, index int, abandonTime
 	if parent == infer.NoStep {
 		return Attribution{}, nil
 	}
-	trigger, end := &run.Steps[parent], abandonTime
+	trigger, end, isNeeded := &run.Steps[parent], abandonTime, isCallNeeded(run, index, abandonTime)
 	if replyTime := findReplyTime(run, parent); replyTime != wire.OpenEnd {
 		end = max(end, replyTime)
 	}
@@ -60,13 +84,13 @@ func (b *entryBuilder) attributeSpentTime(run *infer.Run, index int, abandonTime
 			continue
 		}
 		wait := max(0, min(end, findReplyTime(run, position))-call.SendTime)
-		if waitSum += wait; b.rules.isLate(call, wait) {
+		if waitSum += wait; b.rules.isLate(call, wait, isNeeded) {
 			if lateSums[call.To] += wait; lateSums[call.To] > elapsed/2 {
 				return b.attributeStep(run, position)
 			}
 		}
 	}
-	if trigger.Kind != wire.KindCall || waitSum > elapsed/2 || !b.rules.isLate(trigger, elapsed) {
+	if trigger.Kind != wire.KindCall || waitSum > elapsed/2 || !b.rules.isLate(trigger, elapsed, isNeeded) {
 		return Attribution{}, nil
 	}
 	suspect := Suspect{NoReply, trigger.To, b.host, b.host, noCallers}

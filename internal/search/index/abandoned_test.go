@@ -11,7 +11,7 @@ import (
 func TestSpentDeadlineNamesWhatTookMostOfIt(t *testing.T) {
 	const first, second deployment.ComponentIndex = 1, 2
 	b := &entryBuilder{rules: NewRules(newTestModel(t, 3))}
-	b.rules.usualDurations[moveType] = 20 * millisecond
+	b.rules.usualDurations[moveType], b.rules.medianDurations[moveType] = 20*millisecond, 10*millisecond
 	for name, c := range map[string]struct {
 		firstStart, firstEnd, abandonTime int64 // in milliseconds after the trigger; the second call follows the first
 		expected                          Suspect

@@ -252,10 +252,10 @@ func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, lookup 
 	if !call.Outbound && attribution.Callers != noCallers {
 		b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Attribution: attribution, Run: links})
 	} else if reply := lookup.Reply; !call.Outbound && lookup.Status == ledger.Found && !reply.IsConnectionFailure() && reply.MaxQueueDelay == 0 &&
-		b.rules.isLate(&run.Steps[index], reply.Time-call.GetLatestReadTime()) {
+		b.rules.isLate(&run.Steps[index], reply.Time-call.GetLatestReadTime(), true) {
 		b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Kind: ownWait})
 	}
-	if attribution.Sign == NoReply && b.rules.isAbandonedEarly(&run.Steps[index], lookup) {
+	if attribution.Sign == NoReply && b.rules.isAbandonedEarly(run, index, lookup) {
 		if attribution, err = b.attributeSpentTime(run, index, lookup.AbandonTime); call.Outbound {
 			b.entry.Waits = append(b.entry.Waits, Wait{Key: finding.Key, Time: call.Time, Attribution: attribution, Kind: abandonedWait})
 		}

@@ -28,19 +28,21 @@ type expectation struct {
 type Rules struct {
 	Model *model.Model
 	// LongestPeriod is that of the periodic messages, or 0.
-	LongestPeriod  int64
-	expectations   [][]expectation // by sending component, then by type
-	timeouts       *verdict.Timeouts
-	usualDurations []int64 // by type; see usualPercentile
-	programs       map[string]*program
-	classCalls     map[string]profiledCalls
+	LongestPeriod   int64
+	expectations    [][]expectation // by sending component, then by type
+	timeouts        *verdict.Timeouts
+	usualDurations  []int64 // by type; see usualPercentile
+	medianDurations []int64 // by type
+	programs        map[string]*program
+	classCalls      map[string]profiledCalls
 	// hasUnansweredTriggers marks the components that also run without a captured reply: for a timer, an event or a hidden call.
 	hasUnansweredTriggers []bool
 }
 
 // NewRules derives the rules of m.
 func NewRules(m *model.Model) *Rules {
-	rules := &Rules{Model: m, timeouts: verdict.NewTimeouts(m), usualDurations: ledger.MeasureDurations(m, usualPercentile)}
+	rules := &Rules{Model: m, timeouts: verdict.NewTimeouts(m), usualDurations: ledger.MeasureDurations(m, usualPercentile),
+		medianDurations: ledger.MeasureDurations(m, 50)}
 	byProgram := map[string][]expectation{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]
