@@ -60,7 +60,7 @@ type liveHost struct {
 	hostState
 	passes    []*pass
 	pollCount int // at the latest poll that found it live
-	// polledWatermark is the watermark without the postponement of the follower.
+	// polledWatermark is the watermark without the postponement and the heldEnd of the follower.
 	polledWatermark int64
 	heldUntil       time.Time // see maskStalls
 	hadOtherOwner   bool      // at the previous poll
@@ -112,11 +112,16 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 		f.shedAt.Store(now.UnixNano())
 	}
 	for _, next := range pending {
-		if !next.IsSilent() && now.Sub(time.Unix(0, next.Start)).Abs() <= maxLiveOffset {
+		maxOffset := maxLiveOffset
+		if host := f.hosts[next.Host]; host != nil && next.Start >= host.polledWatermark && next.Start < now.UnixNano() {
+			maxOffset = maxLateOffset
+		}
+		if !next.IsSilent() && now.Sub(time.Unix(0, next.Start)).Abs() <= maxOffset {
 			f.recordWatermark(next.Host, next.Start, now.Sub(f.polledAt), previous != nil && len(previous.listPending(next.Host)) > 0)
 		}
 	}
 	f.polledAt = now
+	f.holdPasses()
 	for name, host := range f.hosts {
 		if host.pollCount == f.pollCount {
 			f.applyOwner(ctx, name, host)
@@ -173,7 +178,7 @@ func (f *follower) measureLags() {
 	var essentialCount, overdueCount int
 	for _, host := range f.hosts {
 		for _, running := range host.passes {
-			lags[running.column] = max(lags[running.column], running.getLag(host.hostState), 1)
+			lags[running.column] = max(lags[running.column], running.getLag(host.hostState)+max(host.polledWatermark-f.heldEnd.Load(), 0), 1)
 			if !running.isEssential() {
 				continue
 			}
@@ -200,7 +205,7 @@ func (f *follower) recordWatermark(name string, watermark int64, sincePoll time.
 	} else if watermark-host.polledWatermark > maxWatermarkStep+int64(sincePoll) {
 		host.continuousFrom = watermark
 	}
-	host.polledWatermark, host.watermark, host.pollCount = watermark, watermark-f.postponement, f.pollCount
+	host.polledWatermark, host.pollCount = watermark, f.pollCount
 }
 
 func (f *follower) startPasses(ctx context.Context, name string, host *liveHost, first timeline.Slot) {

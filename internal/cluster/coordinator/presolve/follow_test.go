@@ -23,6 +23,25 @@ func TestLateAgentCostsNoRecordTwice(t *testing.T) {
 	})
 }
 
+func TestManyLateAgentsKeepAllPassesTogether(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		// They are later than any pass waits for a peer.
+		c.agentDelays = map[string]int64{}
+		c.backlogs = map[string]timeline.Range{"": {}} // the other agents keep running
+		for _, host := range c.Hosts()[:3] {
+			c.agentDelays[host] = int64(50 * time.Second)
+		}
+		p := startPresolver(t, c)
+		c.sleepUntil(3 * time.Minute)
+		// The passes of the others have started before any agent was known to be late.
+		if maxCount := len(c.records) + 2*len(c.Hosts()); c.putCount > maxCount {
+			t.Errorf("%d writes for %d records, expected at most %d; %d skipped tiles", c.putCount, len(c.records), maxCount, p.skippedCount.Load())
+		}
+		c.expectStoredAnswers(t, w)
+	})
+}
+
 func TestTilesStartLaterWhileTheyAwaitAnAgent(t *testing.T) {
 	t.Parallel()
 	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {

@@ -36,7 +36,7 @@ func (p *Presolver) followFailureIndexes(ctx context.Context) {
 		if err != nil || !isRunning {
 			continue
 		}
-		due := timeline.SlotAt(watermark-indexDelay) - 1
+		due := timeline.SlotAt(min(watermark, p.heldEnd.Load())-indexDelay) - 1
 		for slot := max(latest+1, due-2); slot <= due; slot++ {
 			retryAges[slot] = 0
 		}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -75,6 +76,7 @@ type Presolver struct {
 	isBehind           atomic.Bool // many essential passes are overdue
 	// The weights of the attempts at a tile that have derived it, and that have awaited an agent, since the latest poll.
 	derivedWeight, awaitedWeight atomic.Int64
+	heldEnd                      atomic.Int64 // the time up to which late agents let the passes run, or math.MaxInt64
 	costs                        costTable
 	demand                       demandTable
 	hotSlots, coldSlots          slotQueue
@@ -84,7 +86,9 @@ type Presolver struct {
 
 // New returns a Presolver for cluster.
 func New(cluster Cluster) *Presolver {
-	return &Presolver{cluster: cluster, hotSlots: slotQueue{added: make(chan struct{}, 1)}, coldSlots: slotQueue{added: make(chan struct{}, 1)}}
+	p := &Presolver{cluster: cluster, hotSlots: slotQueue{added: make(chan struct{}, 1)}, coldSlots: slotQueue{added: make(chan struct{}, 1)}}
+	p.heldEnd.Store(math.MaxInt64)
+	return p
 }
 
 // Run derives tiles until ctx ends.

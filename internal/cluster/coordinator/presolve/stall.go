@@ -1,11 +1,13 @@
 package presolve
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/model/wire"
 )
 
 // A slow disk or link can stall the uploads of many agents for seconds. Passes that took those for silent would lose a slot of deltas of
@@ -18,14 +20,43 @@ const (
 	resentLength = int64(2 * time.Second)
 )
 
+// Nearly every host has a peer among a few dozen late agents. Passes that each followed their own latest peer would be at different tiles, and
+// share none of the parsed ones. So all follow the late agents together, unless those are only stragglers.
+const (
+	// One host and one more in stragglerDivisor can be late without delaying the passes of others than their peers.
+	stragglerDivisor = 200
+	// maxLateOffset is maxLiveOffset for a host that has been live, and has fallen behind.
+	maxLateOffset = 10 * time.Minute
+)
+
+// holdPasses sets heldEnd, and limits the watermarks of the passes to it.
+func (f *follower) holdPasses() {
+	watermarks := make([]int64, 0, len(f.hosts))
+	for _, host := range f.hosts {
+		if host.pollCount == f.pollCount {
+			watermarks = append(watermarks, host.polledWatermark)
+		}
+	}
+	slices.Sort(watermarks)
+	heldEnd := int64(math.MaxInt64)
+	if index := 1 + len(watermarks)/stragglerDivisor; index < len(watermarks) && watermarks[len(watermarks)-1] > watermarks[index]+wire.MaxSkew {
+		heldEnd = watermarks[index] + wire.MaxSkew
+	}
+	f.heldEnd.Store(heldEnd)
+	for _, host := range f.hosts {
+		host.watermark = min(host.polledWatermark, heldEnd) - f.postponement
+	}
+}
+
 // maskStalls returns pending, in which a stalled agent is running, and keeps the watermark from before its stall until its backlog has
-// probably arrived. sincePoll is the time since the previous call.
+// probably arrived. An agent is also running until held passes reach its watermark. sincePoll is the time since the previous call.
 func (f *follower) maskStalls(pending []api.PendingRange, sincePoll time.Duration) []api.PendingRange {
 	masked := slices.Clone(pending)
 	for index := range masked {
 		next := &masked[index]
 		host := f.hosts[next.Host]
-		if host == nil || next.End != api.OpenEnd || next.Reason == timeline.Unavailable || next.Silence > maxStall {
+		if host == nil || next.End != api.OpenEnd || next.Reason == timeline.Unavailable ||
+			next.Silence > maxStall && next.Start <= f.heldEnd.Load()-wire.MaxSkew {
 			continue
 		}
 		next.Silence = 0
