@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -80,6 +81,37 @@ func TestOwnersFollowTheTimeOfThePassesAndSettle(t *testing.T) {
 					t.Errorf("%s, %+v: %d hosts moved under a steady load", name, phase, movedCount)
 				}
 			}
+		}
+	}
+}
+
+func TestSpeedsOfABusyClusterFollowTheCoresAndTheTimeOfThePasses(t *testing.T) {
+	for name, test := range map[string]struct {
+		coreCount     int        // of the first collector; the others have 6
+		cores         [3]float64 // that equal loads take
+		expectedSpeed float64    // of the first collector; 0 if it has none
+		expectedRatio float64    // of the cost of its host to that of the second one's
+	}{
+		"equal":             {6, [...]float64{1.8, 1.8, 1.8}, 1, 1},
+		"a third as fast":   {6, [...]float64{3.6, 1.2, 1.2}, 1, 3},
+		"beyond its cores":  {6, [...]float64{9, 4.5, 4.5}, 1, 2},
+		"a third the cores": {2, [...]float64{1.8, 1.8, 1.8}, 1.0 / 3, 1},
+		"a few more cores":  {7, [...]float64{1.8, 1.8, 1.8}, 7.0 / 6, 1},
+		"thrice the cores":  {18, [...]float64{1.8, 1.8, 1.8}, maxSpeed, 1},
+		"nearly idle peers": {6, [...]float64{0.54, 0.06, 0.06}, 0, 1},
+	} {
+		loads, reports := map[string]float64{}, []api.PassTimes{}
+		for index, cores := range test.cores {
+			id := string(rune('a' + index)) // of the collector and of its only host
+			loads[id] = 1000
+			reports = append(reports, api.PassTimes{CollectorID: id, CoreCount: 6, HostCores: map[string]float64{id: cores}})
+		}
+		reports[0].CoreCount = test.coreCount
+		var history timeHistory
+		history.addReports(reports, loads, func(host string) string { return host })
+		speeds, costs := history.getCosts(loads)
+		if ratio := costs["a"] / costs["b"]; math.Abs(speeds["a"]-test.expectedSpeed) > 0.001 || math.Abs(ratio-test.expectedRatio) > 0.001 {
+			t.Errorf("%s: speed %.3f and cost ratio %.3f, expected %.3f and %.3f", name, speeds["a"], ratio, test.expectedSpeed, test.expectedRatio)
 		}
 	}
 }

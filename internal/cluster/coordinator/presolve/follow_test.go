@@ -42,6 +42,22 @@ func TestManyLateAgentsKeepAllPassesTogether(t *testing.T) {
 	})
 }
 
+func TestHoleBelowAWatermarkIsReadRarely(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.isBackfilledElsewhere = true
+		host, hole := c.Hosts()[0], timeline.TileAt(c.captured.Start+int64(3*time.Second)).Range()
+		c.backlogs, c.stoppedAt[host] = map[string]timeline.Range{host: hole}, hole.End+int64(time.Second)
+		startPresolver(t, c)
+		c.sleepUntil(9 * time.Second)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if count, limit := c.readCounts[recordKey{host: host, span: hole}], 20*len(c.Hosts()); count > limit {
+			t.Errorf("%d reads of the hole in 5 s, expected at most %d", count, limit)
+		}
+	})
+}
+
 func TestTilesStartLaterWhileTheyAwaitAnAgent(t *testing.T) {
 	t.Parallel()
 	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {

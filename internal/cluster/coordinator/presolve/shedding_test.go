@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
@@ -131,6 +132,23 @@ func TestSkippedDecisionsAreStoredAsSoonAsCoresAreIdle(t *testing.T) {
 				t.Errorf("%d of %d hosts have the decisions at %s, after %d skipped tiles", count, len(c.Hosts()), offset, p.skippedCount.Load())
 			}
 		}
+	})
+}
+
+// Each query of a slot without deltas has hundreds of tiles parsed, which costs more than the decisions that delay them.
+func TestAbsentDeltasOfQueriedTimePrecedeHotDecisions(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(time.Minute)
+		occupyCores(t.Context(), c.Scheduler(), schedule.HotDecisions, 0)
+		slot := timeline.SlotAt(c.captured.Start) + 2
+		startPresolver(t, c).RecordDemand(getFirstTile(slot))
+		c.sleepUntil(time.Minute + 5*time.Second)
+		testutil.ExpectFailure(t, "site-overload", func(t testing.TB) {
+			if len(c.ListRecords(c.Hosts()[0], slot.Range(), c.engine.GetVariant(query.Deltas))) == 0 {
+				t.Error("5 s after a query, its slot has no deltas")
+			}
+		})
 	})
 }
 

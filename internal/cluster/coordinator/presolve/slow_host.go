@@ -64,15 +64,15 @@ func (p *pass) deriveLaterTile(ctx context.Context, state hostState, tile timeli
 	if engine == nil {
 		return
 	}
-	var needed *query.PendingError
+	var awaited awaitedData
 	for deadline := time.Now().Add(maxPeerLag); p.getNextTile() < tile && time.Now().Before(deadline); {
 		session := p.latest.Load().getSession(engine, p.getPriority(), maxPeerLag)
-		if needed == nil || !session.IsAwaited(needed) {
-			needed, _ = errors.AsType[*query.PendingError](p.runInTurn(ctx, session, state, tile, func(ctx context.Context) error {
+		if !awaited.isWaiting(session) {
+			awaited.recordAttempt(p.runInTurn(ctx, session, state, tile, func(ctx context.Context) error {
 				return p.deriveTimedTile(ctx, session, host, tile)
 			}))
 		}
-		if needed == nil || !wait.Sleep(ctx, activePollInterval) {
+		if awaited.needed == nil || !wait.Sleep(ctx, activePollInterval) {
 			return
 		}
 	}

@@ -1,12 +1,14 @@
 package presolve
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/wire"
 )
 
@@ -46,6 +48,32 @@ func (f *follower) holdPasses() {
 	for _, host := range f.hosts {
 		host.watermark = min(host.polledWatermark, heldEnd) - f.postponement
 	}
+}
+
+// maxRepeatDelay bounds the time between two attempts at a tile that await the same data.
+const maxRepeatDelay = time.Second
+
+// awaitedData is what the latest attempt at a tile has lacked. Its zero value lacks nothing.
+type awaitedData struct {
+	needed *query.PendingError
+	// No watermark shows when a hole below it closes, and each read of a hole asks every collector. So such attempts back off.
+	delay   time.Duration
+	retryAt time.Time
+}
+
+func (a *awaitedData) recordAttempt(err error) {
+	needed, _ := errors.AsType[*query.PendingError](err)
+	if needed == nil || a.needed == nil || *needed != *a.needed {
+		*a = awaitedData{needed: needed}
+		return
+	}
+	a.delay = min(max(2*a.delay, activePollInterval), maxRepeatDelay)
+	a.retryAt = time.Now().Add(a.delay)
+}
+
+// isWaiting reports whether another attempt under session would probably fail too.
+func (a *awaitedData) isWaiting(session *query.Session) bool {
+	return a.needed != nil && (time.Now().Before(a.retryAt) || session.IsAwaited(a.needed))
 }
 
 // maskStalls returns pending, in which a stalled agent is running, and keeps the watermark from before its stall until its backlog has
