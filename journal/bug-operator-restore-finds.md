@@ -18,6 +18,6 @@ Comparing the archive's URL would tell a late mount from a mistyped one, but wou
 **Tests.** `TestImportIsRepeatedIfTheCatalogIsReplacedMeanwhile`, `TestImportOfATapHasAnotherIDThanARemovedOneOfAnEarlierSplitter`, `TestBackupsThatALateMountRevealsAreRestored`, `TestScanRevivesNoPartOfASegmentThatItsEpochNeverOwned`,
 `TestRestoreBringsBackRevocationsAndTheAuditLog`, `TestChangeIsBackedUpSoonAfterAFailedBackup`, `TestHoldThatOnlyAPastTestClusterStillHasIsNotRestored`.
 
-**Cost.** One more request for each import, and one read of up to 4 MiB a minute. A new cluster whose URL is changed to the archive of a stopped cluster, before its first eviction, takes that cluster over.
+**Cost.** One more request for each import, and one read of up to 4 MiB a minute. A new cluster whose URL was changed to the archive of a stopped cluster took that cluster over, until bug-late-mount.md.
 
 **What remains.** A tap's import of an earlier release keeps its split until it is removed and repeated. Until a late mount, the cluster knows no revocation.

@@ -49,6 +49,8 @@ type Ancestry struct {
 	Unscanned map[string][]int64 `json:",omitempty"`
 	// Positions is that of the cluster's own backups that it has taken over.
 	Positions Positions `json:",omitempty"`
+	// LocationHash is the XXH3-64 of the archive's URL at the attachment, or 0 if an earlier version has attached it.
+	LocationHash uint64 `json:",omitempty"`
 	// IsMarked says that only its marker identifies the archive, since a location without the Sources has backups of the cluster too.
 	IsMarked bool `json:",omitempty"`
 	// LacksAuditLog says that the restoration of the audit log has failed, and has to be repeated.

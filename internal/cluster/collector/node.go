@@ -176,7 +176,7 @@ func (n *Node) openServices() error {
 	n.models.GetExtents = n.status.GetExtents
 	n.archive = archive.New(n.cluster, archive.Config{
 		Bucket: n.config.Archive, Retention: n.config.ArchiveRetention, Interval: retention.GetMargin(n.config.Retention),
-		Source: n.reader, GatherRecords: n.derived.GatherRecords,
+		Source: n.reader, GatherRecords: n.derived.GatherRecords, IsCertificateInUse: n.access.IsCertificateInUse,
 	}, metrics)
 	if log := n.access.GetAuditLog(); log != nil {
 		n.archive.AuditLog = log

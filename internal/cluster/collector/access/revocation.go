@@ -79,8 +79,17 @@ func (g *Guard) findCertificateUser(serial string) (api.Member, bool) {
 	return g.cluster.FindCertificateUser(serial)
 }
 
-// isLockedOut reports whether the certificate with the given serial number is revoked even for a member that returns with it. A cluster
-// that was restored with a revoked certificate keeps working until that is replaced.
+// IsCertificateInUse reports whether a running member has the certificate of the given serial number.
+func (g *Guard) IsCertificateInUse(serial string) bool {
+	if g.identity == nil {
+		return false
+	}
+	_, isInUse := g.findCertificateUser(serial)
+	return isInUse
+}
+
+// isLockedOut reports whether the certificate with the given serial number is revoked even for a member that returns with it. A
+// collector never locks out its own certificate.
 func (g *Guard) isLockedOut(serial string) bool {
 	return g.getRevocations()[serial].WasUnused && serial != g.identity.GetSerial()
 }

@@ -2,7 +2,9 @@ package archive_test
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,6 +93,47 @@ func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 		})
 		if err != nil || recordCount != 2 {
 			t.Errorf("%d records of the revocation (%v), expected its request and its outcome", recordCount, err)
+		}
+	})
+}
+
+func TestClusterThatWasRestoredWithARevokedCertificateReplacesItOneCollectorAtATime(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		first := accessFixture{&fixture{t: t, bucket: newMemoryBucket()}, t.TempDir()}
+		issueCertificate := func() *credentials.Identity {
+			testutil.NoError(t, os.RemoveAll(filepath.Join(first.directory, "collector.pem")))
+			_, err := credentials.Initialize(first.directory, credentials.Request{})
+			testutil.NoError(t, err)
+			return first.loadIdentity("collector")
+		}
+		unused, earlier, current := issueCertificate(), issueCertificate(), issueCertificate()
+		first = first.startSuccessor()
+		for _, identity := range []*credentials.Identity{unused, earlier} {
+			_, err := first.connectClient(0, "admin").RevokeCertificate(t.Context(), api.RevocationRequest{Serial: identity.GetSerial()})
+			testutil.NoError(t, err)
+		}
+		time.Sleep(3 * time.Second)
+		first.Stop(0, 1, 2)
+
+		second := startFixture(t, first.bucket, func(config *collector.Config) { config.Identity = earlier })
+		time.Sleep(3 * time.Second)
+		second.configure = func(config *collector.Config) { config.Identity = current }
+		for index := range second.Nodes {
+			second.Stop(index)
+			second.Restart(index)
+			second.WaitUntilReady()
+		}
+		time.Sleep(5 * time.Second)
+		client, err := api.NewClient(second.Addresses[0], earlier)
+		testutil.NoError(t, err)
+		client.SetNetwork(second.User)
+		t.Cleanup(client.Close)
+		if _, err := client.ListHolds(t.Context()); api.GetStatusCode(err) != http.StatusForbidden {
+			t.Errorf("the replaced certificate gets %v, expected status 403", err)
+		}
+		revocations, err := accessFixture{second, first.directory}.connectClient(0, "admin").ListRevocations(t.Context())
+		if err != nil || !slices.ContainsFunc(revocations, func(next api.Revocation) bool { return next.Serial == unused.GetSerial() && next.WasUnused }) {
+			t.Errorf("revocations %+v (%v), expected WasUnused for %s", revocations, err, unused.GetSerial())
 		}
 	})
 }

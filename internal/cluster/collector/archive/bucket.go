@@ -14,6 +14,8 @@ var ErrDamaged = errors.New("the object is absent, truncated or corrupt")
 
 // Bucket stores immutable objects under keys whose parts are separated by slashes. It is safe for concurrent use.
 type Bucket interface {
+	// GetLocation returns the URL, without credentials.
+	GetLocation() string
 	// PutObject creates the whole object durably, or no object.
 	PutObject(ctx context.Context, key string, data []byte) error
 	// ReadObject returns size bytes from offset on, or an error. The size is positive.

@@ -32,6 +32,8 @@ func runUntilDone[Result any](ctx context.Context, run func() (Result, error)) (
 	}
 }
 
+func (d directoryBucket) GetLocation() string { return "file://" + filepath.Clean(string(d)) }
+
 func (d directoryBucket) getPath(key string) string { return filepath.Join(string(d), key) }
 
 func (d directoryBucket) PutObject(ctx context.Context, key string, data []byte) error {

@@ -42,6 +42,8 @@ type memoryBucket struct {
 	mutex   sync.Mutex
 	objects map[string][]byte
 	faults  bucketFaults
+	// location is constant once a collector uses the bucket.
+	location string
 }
 
 // bucketFaults are called under the mutex of their bucket. Each may be nil.
@@ -60,6 +62,8 @@ type bucketFaults struct {
 }
 
 func newMemoryBucket() *memoryBucket { return &memoryBucket{objects: map[string][]byte{}} }
+
+func (b *memoryBucket) GetLocation() string { return b.location }
 
 func (b *memoryBucket) setFaults(faults bucketFaults) {
 	b.mutex.Lock()

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"kilntrace/internal/cluster/catalog"
 )
 
@@ -44,7 +46,7 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 	}
 	isFirst := !state.IsAttached() && len(r.listing.byCluster[state.ClusterID]) == 0
 	if isFirst {
-		r.ancestry.AttachedAt = r.now
+		r.ancestry.AttachedAt, r.ancestry.LocationHash = r.now, xxh3.HashString(s.Bucket.GetLocation())
 	} else if state.IsRecovering() || !state.IsAttached() {
 		err = r.restoreOwnBackup(ctx)
 	} else {
@@ -88,8 +90,12 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 }
 
 // isMountedLate reports whether the cluster has attached an archive without backups and has evicted nothing to it, whereas the present
-// one has a cluster that had ended before. A mount point that is still empty looks like a new archive.
+// one has a cluster that had ended before. A mount point that is still empty looks like a new archive. Another URL may be mistyped,
+// and name the archive of another site.
 func (r *restoration) isMountedLate() bool {
+	if r.ancestry.LocationHash != xxh3.HashString(r.Bucket.GetLocation()) {
+		return false
+	}
 	for _, host := range r.state.Hosts {
 		if len(host.Evicted) > 0 {
 			return false
@@ -289,6 +295,11 @@ func (r *restoration) readOrClassify(ctx context.Context, read func() error) err
 // commitBackup commits whole in parts that fit one command each.
 func (r *restoration) commitBackup(ctx context.Context, whole catalog.Restoration) error {
 	for _, part := range catalog.SplitBackup(whole.Backup) {
+		for serial, revocation := range part.Revocations {
+			// The members would otherwise lock each other out while they replace the certificate.
+			revocation.WasUnused = revocation.WasUnused && !r.IsCertificateInUse(serial)
+			part.Revocations[serial] = revocation
+		}
 		if err := r.commitPart(ctx, catalog.Restoration{Backup: part, IsOwn: whole.IsOwn, MayBeStored: whole.MayBeStored}); err != nil {
 			return err
 		}

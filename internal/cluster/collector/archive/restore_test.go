@@ -263,6 +263,51 @@ func TestBackupsThatALateMountRevealsAreRestored(t *testing.T) {
 	})
 }
 
+func TestObjectsThatALateMountHidesAreWrittenAgainBeforeTheirEviction(t *testing.T) {
+	runWithEvicted(t, func(first *fixture) {
+		first.Stop(0, 1, 2)
+		configure := func(config *collector.Config) {
+			config.Retention, config.ArchiveRetention = time.Minute, collector.DefaultArchiveRetention
+		}
+		second, hidden := startFixture(first.t, newMemoryBucket(), configure), makeEpoch("other", 2, 0, 16)
+		second.uploadTiles(hidden, 0, 16)
+		second.waitForObjects()
+		time.Sleep(15 * time.Second)
+		second.bucket.replaceObjects(first.bucket.objects)
+		time.Sleep(10 * time.Second)
+		if count := second.countLocalSegments("other"); count != 3*16 {
+			first.t.Fatalf("the collectors have %d copies, expected all 48", count)
+		}
+		second.Stop(0, 1, 2)
+		third := startFixture(first.t, second.bucket, configure)
+		time.Sleep(3 * time.Second)
+		third.checkComplete(hidden, 0, 16)
+	})
+}
+
+func TestArchiveAtAnotherURLIsTakenOverOnlyWithAMarker(t *testing.T) {
+	runWithEvicted(t, func(otherSite *fixture) {
+		t := otherSite.t
+		otherSite.Stop(0, 1, 2)
+		mistyped := &memoryBucket{objects: otherSite.bucket.getObjects(""), location: "mistyped"}
+		f := startFixture(t, newMemoryBucket(), nil)
+		time.Sleep(time.Second)
+		f.configure = func(config *collector.Config) { config.Archive = mistyped }
+		f.restartAll()
+		time.Sleep(5 * time.Second)
+		var markerKey string
+		for key := range f.bucket.getObjects("catalogs/") {
+			markerKey, _, _ = strings.Cut(key, ".")
+		}
+		if count := len(mistyped.getObjects(markerKey)); count > 0 {
+			t.Fatalf("the other site's archive has %d objects with the prefix %q, expected none", count, markerKey)
+		}
+		testutil.NoError(t, mistyped.PutObject(t.Context(), markerKey, []byte{}))
+		time.Sleep(5 * time.Second)
+		f.checkComplete(imported, 0, 16)
+	})
+}
+
 func TestHoldThatOnlyAPastTestClusterStillHasIsNotRestored(t *testing.T) {
 	runWithEvicted(t, func(production *fixture) {
 		t, hold := production.t, production.addHold("host", makeRange(2, 4))

@@ -52,6 +52,10 @@ func openS3Bucket(name, prefix string) (Bucket, error) {
 	return s3Bucket{core, name, prefix}, err
 }
 
+func (b s3Bucket) GetLocation() string {
+	return b.core.EndpointURL().JoinPath(b.name, b.prefix).String()
+}
+
 func (b s3Bucket) PutObject(ctx context.Context, key string, data []byte) error {
 	// The caller reads the object back, which makes a signed hash of the payload redundant. Object Lock requires Content-MD5.
 	digest := md5.Sum(data)

@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/store"
 )
 
 // scrubsPerRetention is how often each object is read again within Config.Retention.
@@ -18,7 +21,11 @@ const scrubsPerRetention = 2
 func (s *Service) runScrubber(ctx context.Context) {
 	shareCount := max(1, int64(s.Retention/scrubsPerRetention/s.Interval))
 	getTick := func() int64 { return time.Now().UnixNano() / int64(s.Interval) }
+	hasRewrittenHidden := false
 	for next := getTick(); wait.Sleep(ctx, s.Interval/stepsPerInterval); {
+		if !hasRewrittenHidden && s.cluster.IsLeader() && s.cluster.GetState().GetArchive().IsMarked {
+			hasRewrittenHidden = !s.recordError(ctx, writeOperation, s.rewriteHidden(ctx))
+		}
 		now := getTick()
 		for next = min(max(next, now-shareCount), now+1); next <= now; next++ {
 			if !s.scrubShare(ctx, next%shareCount, shareCount) {
@@ -26,6 +33,46 @@ func (s *Service) runScrubber(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// rewriteHidden writes again the archived time that the collectors still have, and that no object's name covers. A cluster that has
+// moved to another archive has left its objects in the previous one.
+func (s *Service) rewriteHidden(ctx context.Context) (failure error) {
+	state, err := s.cluster.SyncState(ctx)
+	if err != nil {
+		return err
+	}
+	for start, period := range state.GetArchive().Periods {
+		if !slices.Contains(period.Clusters, state.ClusterID) {
+			continue
+		}
+		var candidates []catalog.EpochRanges
+		for name, host := range state.Hosts {
+			for epoch, ranges := range listCaptured(host, catalog.GetPeriod(start)) {
+				if ranges = timeline.SubtractRanges(ranges, host.Evicted); len(ranges) > 0 {
+					candidates = append(candidates, catalog.EpochRanges{Host: name, Epoch: epoch, Ranges: ranges})
+				}
+			}
+		}
+		if len(candidates) == 0 {
+			continue
+		}
+		directory, listed := getPeriodDirectory(state.ClusterID, start), map[store.HostKey][]timeline.Range{}
+		names, err := s.listNames(ctx, directory)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if next, isValid := parseObjectName(directory, name); isValid {
+				listed[next.host] = append(listed[next.host], next.Range)
+			}
+		}
+		for _, candidate := range candidates {
+			candidate.Ranges = timeline.SubtractRanges(candidate.Ranges, listed[store.HashHost(candidate.Host)])
+			failure = cmp.Or(failure, s.rewriteRanges(ctx, state, candidate))
+		}
+	}
+	return failure
 }
 
 // scrubShare verifies the periods whose number leaves the remainder share. It reports false if the archive is down.

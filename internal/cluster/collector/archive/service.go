@@ -78,6 +78,8 @@ type Config struct {
 	// GatherRecords is derived.Store.GatherRecords.
 	GatherRecords func(ctx context.Context, host string, span timeline.Range) []store.Record
 	AuditLog      AuditLog // nil: the cluster has none
+	// IsCertificateInUse is access.Guard.IsCertificateInUse.
+	IsCertificateInUse func(serial string) bool
 }
 
 // Service is safe for concurrent use.
