@@ -40,7 +40,8 @@ A callee is judged by the profile, so one that is always slower in production ca
 
 ## Fallback to another address
 
-A refused attempt is omitted if the same tap has a call to that host and port on another address within 500 ms. The run was not used, since it has a confidence of at most 0.5 there. `search` and the trace still list the attempt.
+A failed attempt is omitted if its run has a call to that host and port on another address within 500 ms. Any such call of the host sufficed at first. The tester of the engine showed that this hid a dead address
+between which and a healthy one a caller alternates (`TestCallsOfOtherRequestsToASecondAddressAreNoFallback`). It still suffices for an attempt in no run. `search` and the trace still list the attempt.
 
 ## Calls that no longer reach a stopped callee
 

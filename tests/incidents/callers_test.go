@@ -154,20 +154,25 @@ func TestIncidentOfCallsThatTheCallerEndsOrOmits(t *testing.T) {
 	}
 }
 
-func TestRefusalOnOneAddressIsAnIncidentOnlyWithoutAFallback(t *testing.T) {
+// refuseSecondAddress adds a refused connection attempt to 198.51.100.4.
+func (j *journey) refuseSecondAddress(at time.Duration) {
 	const sourceOffset, destinationOffset, secondAddress = 29, 33, 4 // the last bytes of the addresses in a frame
+	j.site.Alter = func(_ journeytest.Host, _ time.Duration, frame []byte) {
+		for _, offset := range []int{sourceOffset, destinationOffset} {
+			if frame[offset] == 3 {
+				frame[offset] = secondAddress
+			}
+		}
+	}
+	j.site.RefuseConnection(j.start+at, journeytest.Timetable)
+	j.site.Alter = nil
+}
+
+func TestRefusalOnOneAddressIsAnIncidentOnlyWithoutAFallback(t *testing.T) {
 	for hasFallback, expected := range map[bool][]string{true: nil, false: {"app-2 refusing 120"}} {
 		site := journeytest.NewEditedSite(t, journeytest.HTTP, serviceTime, siteLength, strings.NewReplacer(`"198.51.100.3"`, `"198.51.100.3", "198.51.100.4"`))
 		incidents := listSiteIncidents(t, site, func(j *journey, _ int) {
-			site.Alter = func(_ journeytest.Host, _ time.Duration, frame []byte) {
-				for _, offset := range []int{sourceOffset, destinationOffset} {
-					if frame[offset] == 3 {
-						frame[offset] = secondAddress
-					}
-				}
-			}
-			site.RefuseConnection(j.start+journeytest.GatewayDelay/2, journeytest.Timetable)
-			if site.Alter = nil; hasFallback {
+			if j.refuseSecondAddress(journeytest.GatewayDelay / 2); hasFallback {
 				j.completeCall(journeytest.GatewayDelay*3/2, serviceTime)
 			} else {
 				j.sendReply(j.outer, 2*journeytest.GatewayDelay, "ServerError")
@@ -206,5 +211,20 @@ func TestSlowCallsInTheProfileHideNoTimeout(t *testing.T) {
 		if actual := describeIncidents(listSiteIncidents(t, site, c.handleRequest)); !slices.Equal(actual, c.expected) {
 			t.Errorf("%s: the incidents are %q, expected %q", name, actual, c.expected)
 		}
+	}
+}
+
+func TestCallsOfOtherRequestsToASecondAddressAreNoFallback(t *testing.T) {
+	site := journeytest.NewEditedSite(t, journeytest.HTTP, serviceTime, siteLength, strings.NewReplacer(`"198.51.100.3"`, `"198.51.100.3", "198.51.100.4"`))
+	incidents := listSiteIncidents(t, site, func(j *journey, position int) {
+		if position%2 == 0 {
+			j.completeCall(journeytest.GatewayDelay, serviceTime)
+			return
+		}
+		j.refuseSecondAddress(journeytest.GatewayDelay)
+		j.sendReply(j.outer, 2*journeytest.GatewayDelay, "Ok") // from a cache
+	})
+	if actual, expected := describeIncidents(incidents), []string{"app-2 refusing 60"}; !slices.Equal(actual, expected) {
+		t.Errorf("the incidents are %q, expected %q", actual, expected)
 	}
 }

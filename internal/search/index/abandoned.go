@@ -125,17 +125,21 @@ type serviceTile struct {
 	tile timeline.Tile
 }
 
-// hasAddressFallback reports whether call is a connection attempt after which the host has sent a call to the same service on another address.
-func (b *entryBuilder) hasAddressFallback(call *wire.Event) (bool, error) {
+// hasAddressFallback reports whether the call at index is a connection attempt after which its run has sent a call to the same service on
+// another address. For an attempt that no request explains, any such call of the host counts.
+func (b *entryBuilder) hasAddressFallback(run *infer.Run, index int) (bool, error) {
+	call := run.Steps[index].Event
 	if !call.Outbound || !call.IsConnectionAttempt() || call.Peer == deployment.UnknownHost || len(b.rules.Model.Deployment.Hosts[call.Peer].Addresses) < 2 {
 		return false, nil
 	}
 	span, destination := timeline.Range{Start: call.Time, End: call.Time + maxFallbackDelay}, call.ID.Flow.Destination
+	isFallback := func(other *wire.Event) bool {
+		return span.Contains(other.Time) && other.ID.Flow.Destination != destination && (other.To == call.To || min(other.To, call.To) == deployment.UnknownComponent) &&
+			(index == 0 || slices.ContainsFunc(run.Steps, func(step infer.Step) bool { return step.Event != nil && step.Event.Ref() == other.Ref() }))
+	}
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
 		calls, err := b.listServiceCalls(serviceTile{service{call.Peer, destination.Port()}, tile})
-		if err != nil || slices.ContainsFunc(calls, func(other *wire.Event) bool {
-			return span.Contains(other.Time) && other.ID.Flow.Destination != destination && (other.To == call.To || min(other.To, call.To) == deployment.UnknownComponent)
-		}) {
+		if err != nil || slices.ContainsFunc(calls, isFallback) {
 			return err == nil, err
 		}
 	}

@@ -237,11 +237,11 @@ func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, lookup 
 			return nil
 		}
 	}
-	if hasFallback, err := b.hasAddressFallback(call); hasFallback || err != nil {
-		return err
-	}
 	run, index, err := b.findRun(call)
 	if run == nil || err != nil {
+		return err
+	}
+	if hasFallback, err := b.hasAddressFallback(run, index); hasFallback || err != nil {
 		return err
 	}
 	attribution, err := b.attributeStep(run, index)
