@@ -21,7 +21,9 @@ func TestDiskWithoutAFreeByteDeletesItsDerivedRecords(t *testing.T) {
 		const recordCount, recordSize = 128, 8 << 10
 		f := &accessFixture{t: t, loadIdentity: createCredentials(t, "host")}
 		directory := t.TempDir()
-		requireSuccess(t, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=64m"))
+		if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=64m"); err != nil {
+			t.Skipf("cannot mount a small disk: %v", err)
+		}
 		t.Cleanup(func() { requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
 		f.Cluster = collectortest.Start(t, 1, collectortest.Options{
 			Configure: func(_ int, config *collector.Config) {
