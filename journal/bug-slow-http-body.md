@@ -82,3 +82,26 @@ A caller that has read everything for 100 ms, and then sends a FIN within a body
 Taking every late close for a timeout was not built: a caller that leaves a body unread, or ends a feed, is healthy.
 
 **Test.** `TestCallerThatClosesWithinAnArrivingBody`; five of its cases failed before. The case holds. **Cost.** A caller that needs only the first part of a slow body reads as `unanswered`, with `answered` at 0.1.
+
+## A caller that reads only the start of a slow body
+
+**Found by** an independent tester (a model) of the engine (`engine-partial-body-read-is-failure`), as a regression of the fix above.
+
+**How it showed.** A healthy caller read 1,000 of 5,000 bytes, closed and replied 200. All 250 successful traces had the cause `unanswered` at 0.9.
+
+**Cause.** The dissector chose between a timeout and a partial read, although both give the same packets. The cost stated above was a wrong answer on healthy traffic.
+
+**Fix.** The dissector keeps the reply and marks it `IsBodyUnfinished`, and the verdict decides by the caller's run and the profile:
+
+| The caller | Verdict |
+|---|---|
+| fails at the close, and no earlier than the profile's timeout, if that has one | `timeout` (`failsWithinBody`, as before) |
+| closes at the profile's timeout, has sent nothing since the header, and does not fail | `timeout` at 0.9, `answered` at 0.1 (`bodyClosedAtTimeout`) |
+| continues without a failure at another time | answered; the time in which it can resume now includes the body |
+| fails earlier, or has no known run | `answered` at 0.9, `unanswered` at 0.1 |
+
+**Test.** `TestCallerThatClosesWithinAnArrivingBody`: its three cases of a partial read failed before. Its case `fallback` expected a timeout under a profile without one,
+where the captures and the profile equal those of a partial read. It now has a timeout of 300 ms, and also checks that both outcomes are stated. Both testers' scripts hold.
+
+**Cost.** A timeout within an arriving body reads as a success if the caller has a fallback and the profile lacks that timeout.
+A partial read of 900 ms under a profile with a timeout of 300 ms has no failure, but a trace confidence of 0.97.

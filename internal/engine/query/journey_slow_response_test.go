@@ -18,24 +18,34 @@ func TestCallerThatClosesWithinAnArrivingBody(t *testing.T) {
 	for name, test := range map[string]struct {
 		header                    string
 		headerOffset, closeOffset time.Duration // in milliseconds
+		timeout                   time.Duration // of the profile, in milliseconds, or 0
 		closeFlag                 packet.Flags
 		replyType                 string
 		hasTimedOut               bool
 	}{
-		"known length":            {sized, 3, 300, packet.FIN, "ServerError", true},
-		"chunks":                  {chunked, 3, 300, packet.FIN, "ServerError", true},
-		"chunks like a feed":      {feed, 3, 300, packet.FIN, "ServerError", true},
-		"close with unread bytes": {sized, 3, 300, packet.RST, "ServerError", true},
-		"no length":               {"\r\n", 3, 300, packet.FIN, "ServerError", true},
-		"late header":             {sized, 240, 300, packet.FIN, "ServerError", true},
-		"fallback":                {sized, 3, 300, packet.FIN, "Ok", true},
-		"rejected header":         {sized, 3, 4, packet.RST, "ServerError", false},
-		"unneeded body":           {sized, 3, 4, packet.FIN, "Ok", false},
-		"unread body":             {sized, 3, 300, packet.RST, "Ok", false},
-		"ended feed":              {feed, 3, 300, packet.FIN, "Ok", false},
+		"known length":             {sized, 3, 300, 0, packet.FIN, "ServerError", true},
+		"chunks":                   {chunked, 3, 300, 0, packet.FIN, "ServerError", true},
+		"chunks like a feed":       {feed, 3, 300, 0, packet.FIN, "ServerError", true},
+		"close with unread bytes":  {sized, 3, 300, 0, packet.RST, "ServerError", true},
+		"no length":                {"\r\n", 3, 300, 0, packet.FIN, "ServerError", true},
+		"late header":              {sized, 240, 300, 0, packet.FIN, "ServerError", true},
+		"failure at the timeout":   {sized, 3, 300, 300, packet.FIN, "ServerError", true},
+		"fallback":                 {sized, 3, 300, 300, packet.FIN, "Ok", true},
+		"rejected header":          {sized, 3, 4, 0, packet.RST, "ServerError", false},
+		"unneeded body":            {sized, 3, 4, 0, packet.FIN, "Ok", false},
+		"unread body":              {sized, 3, 300, 0, packet.RST, "Ok", false},
+		"partial read":             {sized, 3, 180, 0, packet.FIN, "Ok", false},
+		"partial read of chunks":   {chunked, 3, 180, 0, packet.FIN, "Ok", false},
+		"long partial read":        {sized, 3, 900, 0, packet.FIN, "Ok", false},
+		"read ends before timeout": {sized, 3, 180, 300, packet.FIN, "Ok", false},
+		"read outlasts timeout":    {sized, 3, 900, 300, packet.FIN, "Ok", false},
+		"ended feed":               {feed, 3, 300, 0, packet.FIN, "Ok", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+			if test.timeout > 0 {
+				setCallTimeout(site, test.timeout*millisecond)
+			}
 			headerTime, closeTime := start+test.headerOffset*millisecond, start+test.closeOffset*millisecond
 			outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
 			inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
@@ -53,6 +63,16 @@ func TestCallerThatClosesWithinAnArrivingBody(t *testing.T) {
 			call := findStep(answer, "GetTrain")
 			if answer.Status != trace.Complete || (call.Outcome != "") != test.hasTimedOut || !test.hasTimedOut && len(call.OutcomeCandidates) > 0 {
 				t.Fatalf("the answer is %q with the candidates %+v, expected a timeout: %t", DescribeAnswer(answer), call.OutcomeCandidates, test.hasTimedOut)
+			}
+			fitsProfile := test.timeout == 0 || test.closeOffset < test.timeout
+			isListed := len(site.Explain(50*second, 52*second, failures).Traces) > 0
+			if hasFailure := test.hasTimedOut || test.replyType != "Ok"; isListed != hasFailure {
+				t.Errorf("the query for failures lists the trace: %t, expected %t", isListed, hasFailure)
+			} else if confidence := answer.Traces[0].Confidence; !hasFailure && fitsProfile && confidence < trace.Confident {
+				t.Errorf("the confidence of the healthy trace is %v, expected at least %v", confidence, trace.Confident)
+			}
+			if test.hasTimedOut && test.replyType == "Ok" && len(call.OutcomeCandidates) != 2 {
+				t.Errorf("the candidates are %+v, expected a timeout and a success", call.OutcomeCandidates)
 			}
 			if cause := answer.Traces[0].Cause; test.hasTimedOut && test.replyType != "Ok" && (cause == nil || cause.Step != call.ID) {
 				t.Errorf("the cause is %+v, expected step %s", cause, call.ID)

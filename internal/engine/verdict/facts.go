@@ -72,6 +72,7 @@ const (
 	replyMissedOrLate   // ledger.MissedOrLate
 	replyDiscarded      // the caller's host has reset it
 	replyUnfinished     // wire.Event.IsBodyUnfinished, or ledger.Ending.MayBeIdleFeed
+	bodyClosedAtTimeout // the caller stopped reading the unfinished reply when its timeout expired, and its run has no failure reply
 	replyMayBeShifted   // it may answer an earlier call of its pipeline
 	closedEarly         // ledger.Ending.MayBeHalfClosed
 	replyTimely         // a view that can hold what the caller read has it within the timeout
@@ -175,10 +176,19 @@ func (t *Timeouts) getReplyFacts(view *View) facts {
 	} else if !call.Outbound || view.Run == nil {
 		return known | runUnknown
 	}
+	lastResumeTime := reply.Time + reply.Uncertainty + ledger.PromptDelay
+	if reply.IsBodyUnfinished && infer.HasLateBody(reply) {
+		if expiry, isAtTimeout := t.findExpiryAtBodyEnd(view); isAtTimeout { // a later message can be a fallback
+			own := findReply(view.Run, 0)
+			known, lastResumeTime = known|selectFact(bodyClosedAtTimeout, own == nil || !own.Failure), expiry
+		} else {
+			lastResumeTime += reply.BodyDelay
+		}
+	}
 	isResumption := func(step infer.Step) bool {
 		sent := step.Event
 		return sent != nil && sent.Outbound && sent.Origin != wire.Lost && step.Rule != infer.UnmodeledRule &&
-			sent.Time > max(call.Time, reply.Time-reply.Uncertainty) && sent.Time <= reply.Time+reply.Uncertainty+ledger.PromptDelay &&
+			sent.Time > max(call.Time, reply.Time-reply.Uncertainty) && sent.Time <= lastResumeTime &&
 			followsEvent(view.Run, &step, reply) && !(sent.Failure && reply.IsBodyUnfinished) // it may have waited for the rest
 	}
 	ignoresReply := func(step infer.Step) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/ledger"
 	"kilntrace/internal/model"
@@ -131,6 +132,18 @@ func (t *Timeouts) hasRepliedInTime(caller *View) bool {
 	}
 	own, limit := findReply(caller.Run, 0), t.getTimeout(caller.Step.From, caller.Step.Type).shortest
 	return own != nil && own.Outbound && own.Time > caller.Step.Event.Time && own.Time-caller.Step.Event.Time < limit-limit/ledger.EarlyTimerDivisor
+}
+
+// findExpiryAtBodyEnd returns the earliest time at which the call of caller can time out, and whether the close within the body of
+// caller.Reply coincides with that timeout. The wire.Event.BodyDelay of such a body includes flow.MaxProcessReaction.
+func (t *Timeouts) findExpiryAtBodyEnd(caller *View) (expiry int64, isAtTimeout bool) {
+	limit, start := t.getTimeout(caller.Step.From, caller.Step.Type), caller.getStartTime()
+	wait := caller.Reply.Time + caller.Reply.BodyDelay - flow.MaxProcessReaction - start
+	minWait := limit.shortest - limit.shortest/ledger.EarlyTimerDivisor
+	if limit.usual == 0 || wait < minWait || wait-flow.MaxProcessReaction > limit.usual {
+		return 0, false
+	}
+	return start + minWait, true
 }
 
 // getLatenessFacts compares the least time that view.Reply can have taken with the timeout of its call.

@@ -108,6 +108,7 @@ var rules = [...]rule{
 	{required: replyUnconfirmed | replyTimely, excluded: runGaveUp | runResumed | runIgnoredReply, outcome: trace.Answered, alternative: trace.Unanswered, percent: 50},
 	{required: unproved | replyTimely, excluded: runGaveUp | replyAcknowledged, outcome: trace.Answered, alternative: trace.Unanswered, percent: 50},
 	{required: runTimedOut | replyTimely, excluded: runGaveUp, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
+	{required: bodyClosedAtTimeout, excluded: runResumed, outcome: trace.Timeout, alternative: trace.Answered, percent: 10},
 	{required: runTimedOut, outcome: trace.Timeout},
 	{required: runUnsent, outcome: trace.Unanswered},
 	{required: absentAtCaller | replyTimely, excluded: replyAcknowledged, outcome: trace.Unanswered, alternative: trace.Answered, percent: 10},

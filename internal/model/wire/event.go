@@ -57,7 +57,8 @@ type Event struct {
 	// IsCallAssumed marks a reply without a call id whose connection is not known to have been without an open call at any time. In
 	// a pipeline that never drains, it answers an earlier call.
 	IsCallAssumed bool
-	// IsBodyUnfinished marks a reply whose sender has been silent within its body. It is more probably an idle feed than a hang.
+	// IsBodyUnfinished marks a reply whose caller has not read the end of its body. It is more probably an idle feed, or a partial read,
+	// than a timeout.
 	IsBodyUnfinished bool
 	// IsDiscarded marks a TCP reply that arrived after its caller had closed the socket, so that it was reset and never read.
 	IsDiscarded bool

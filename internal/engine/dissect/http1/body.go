@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// minStallDuration is the wait for a body after which the caller's close is a timeout. A caller that does not
+	// minStallDuration is the wait for a body after which the caller's close can be a timeout. A caller that does not
 	// want the body closes sooner.
 	minStallDuration = int64(100 * time.Millisecond)
 	// minReceiveBufferSize is the number of bytes of a response from which a full receive window can explain that silence,
@@ -127,8 +127,8 @@ type bodyPause uint8
 
 const (
 	noPause      bodyPause = iota // or one within a declared feed
-	probableFeed                  // a callee that hangs gives the same packets
-	probableHang                  // an idle feed, or a caller that needs only a part of the body, gives the same packets
+	probableFeed                  // or a caller that needs only a part of the body; a timeout gives the same packets
+	probableHang                  // an idle feed gives the same packets
 	certainHang
 )
 
@@ -141,7 +141,7 @@ func (m *machine) classifyPause(response *message) bodyPause {
 	if callerEnd := m.findCallerEnd(response); callerEnd != nil {
 		switch silence := m.measureAbandonment(response, callerEnd); {
 		case silence == 0 && m.hasAwaitedBody(response, callerEnd):
-			return probableHang
+			return probableFeed
 		case silence == 0:
 			return noPause
 		case response.isEndedFeed(s, silence):
