@@ -8,7 +8,13 @@ import threading
 import time
 
 sys.path.insert(0, "../shared/cases/round5/lib")
-from connectors_site import FRONT_PROTOCOL, IS_CONTROL, ProgramNetwork, Site, run_reproduction
+from connectors_site import (
+    FRONT_PROTOCOL,
+    IS_CONTROL,
+    ProgramNetwork,
+    Site,
+    run_reproduction,
+)
 
 FARES = "require('http').createServer((request, response) => setTimeout(() => response.end('{}'), 2 + 4 * Math.random())).listen(9001);"
 CALLER = """
