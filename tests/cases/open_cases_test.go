@@ -7,4 +7,5 @@ var openCases = []openCase{
 	{bug: "peer-capture", name: "clients-import-accepts-capture-of-sole-peer", isRace: true},
 	{bug: "stopped-agents", name: "round5/known-stopped-agent-taints-other-traces", isRace: true},
 	{bug: "unregistered-agent", name: "core-unregistered-agent-changes-complete-answers", isRace: true},
+	{bug: "centre-repair", name: "round5/storage-repair-leaves-centre-without-copy", isRace: true},
 }
