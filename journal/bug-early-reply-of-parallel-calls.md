@@ -54,3 +54,22 @@ Tuned on those recordings, and on seeds 101 to 103 of the accuracy gate.
 On five random outages from spans (seeds 102051, 102053, 102059, 102061, 102063, now tuning seeds), right causes were 307 before the early exits and spent deadlines, 277 with them, and 284 now.
 The faulty host in 102061 is named 37 times instead of 44, and exact traces in 102063 are 28 instead of 34. Most of the remaining loss is from `addEarlyExits` of the learner.
 Without it about 302 causes are right, but two rows of `TestCauseOfAReplyAtTheFirstFailureOfParallelCalls` fail. The Node recordings were not rerun.
+
+**Narrowed again.** The exits of `addEarlyExits` cost accuracy also where the handler awaited its calls. Passing one after a failure had a probability of 1/5, taking one was as probable as the
+exit after the fork, and so the last of two awaited failures became the cause. They also counted as the reaction to a failure, which made the exit after the fork a probable own fault.
+Now the awaited search passes them at no cost (`Instruction.IsAssumedExit`). The other search pays `earlyExitScore`, and exits only from a branch whose own call has just failed, not by a timeout.
+
+| right causes on the five tuning workloads, of 750 | count |
+|---|--:|
+| Before this change | 284 |
+| Exits are free to pass, and cost 2 bits to take | 291 |
+| Those and the exits of fanouts cost 6 bits (not kept) | 293 |
+| **2 bits, only after a failure of the branch, and no spent deadline in a hidden callee** (`bug-spent-deadline.md`) | 296 |
+
+On eight unused seeds (108301 to 108308, random outages from spans, 12 hosts, 150 queries each), right causes are 591 before and after, with 0 to 143 in a workload, and no confident one is wrong. Exact traces went from 1,291 to 1,298,
+and wrong confident steps from 43 to 47. So the gain shows only on the tuning seeds. The tester's script passes before and after.
+
+11 causes remain lost. 3 of them (102063, with 8 exact traces) return without the search for assumed exits, and 4 (102053) without spent deadlines. No single part explains the 4 of 102061,
+where the faulty host is named 35 times, after 45 at first and 37 before this change. Leaving the exits out of the bound of a handler's activity changed nothing.
+
+The row `no profiled errors, and both failures are awaited` failed before.

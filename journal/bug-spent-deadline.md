@@ -37,3 +37,12 @@ wrong, and those of `full` fell from 135 to 128.
 
 **Narrowed later.** A mined call expires under a spent deadline only if the earlier calls used at least half of the elapsed time (`EstimateDeadline`).
 Without that, `query.TestOwnFailureTakesNoSuccessfulCallOfAnEqualRequest` failed.
+
+A mined call of a hidden callee no longer expires under it either, like a stated one (`TestSpentDeadlineEndsOnlyACallOfTheHandlerItself`, which failed before). By itself that raised the right causes of
+`visible-hang` (random, spans, seed 102059) from 58 to 61. These attempts on `host-reboot` (102053: 53 right causes, and 57 without spent deadlines) were not kept:
+
+| attempt | right causes |
+|---|--:|
+| No raised probability after a failure of the run | 52 |
+| The call must directly follow a reply to a call of any duration, or of 1/8 of the spent time | 53 |
+| That call must have taken half of the spent time | 57, but it excludes a deadline that several calls, or a hidden one, have spent |

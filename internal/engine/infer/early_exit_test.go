@@ -157,6 +157,9 @@ func TestCauseOfAReplyAtTheFirstFailureOfParallelCalls(t *testing.T) {
 		"canceled call":      {[]gatewayRequest{afterLock, afterPoint}, newGatewayRequest(refused, 2300, lockFails, gatewayCall{to: point, start: 300}), lock, 0.99},
 		"unprofiled call":    {[]gatewayRequest{afterLock}, afterPoint, point, 0.4},
 		"no profiled errors": {nil, afterLock, lock, 0.4},
+		"no profiled errors, and both failures are awaited": {
+			nil, newGatewayRequest(refused, 12_300, lockFails, gatewayCall{point, 300, 12_000, blocked}), lock, 0.5,
+		},
 		"optional call fails first, and both are awaited": {
 			[]gatewayRequest{newGatewayRequest(refused, 12_300, lockFails, pointMoves), newGatewayRequest(granted, 8300, lockFree, pointFails)},
 			newGatewayRequest(refused, 2300, lockFails, pointFails), lock, 0.95,

@@ -166,8 +166,8 @@ type frame struct {
 	detached bool
 	// isInAssumedRetry: it executes a later iteration of a loop with program.Instruction.IsAssumedRetry.
 	isInAssumedRetry bool
-	// skipsExits: it is in a fork whose early exits neither the profile nor a packet suggests.
-	skipsExits bool
+	// exitPolicy is that of the innermost fork.
+	exitPolicy exitPolicy
 	// future holds the streams of the instructions that follow the activation in program order.
 	future program.StreamSet
 }

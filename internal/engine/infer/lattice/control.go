@@ -123,6 +123,17 @@ func (b *Builder) findOnlyBranch(f *frame, instruction *program.Instruction, s *
 }
 
 func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, states []state) []state {
+	if !instruction.IsAssumedExit || f.exitPolicy == scoreExits {
+		return b.executeAlternatives(f, instruction, states)
+	}
+	states, failed := b.extractStates(states, nil, func(s *state) bool { return f.exitPolicy == exitAfterFailure && b.hasJustReceivedFailure(s) })
+	if len(failed) == 0 {
+		return states
+	}
+	return b.concatenateStates(states, b.executeAlternatives(f, instruction, failed))
+}
+
+func (b *Builder) executeAlternatives(f *frame, instruction *program.Instruction, states []state) []state {
 	if len(states) == 1 {
 		if branch, score := b.findOnlyBranch(f, instruction, &states[0]); branch >= 0 {
 			states[0].addScore(score)
@@ -284,10 +295,14 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 // executeParallel executes a fork. The run's reply bounds its branches unless one of them sends that, so the two are searched separately.
 func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, states []state) []state {
 	var exited []state
-	outerSkipsExits := f.skipsExits
-	f.skipsExits = instruction.HasOnlyAssumedExits && f.program.Mined && !b.followsReceivedFailure()
-	if instruction.ExitsAtFailure && !f.skipsExits && b.showsFailure && (f.call != nil || b.reply != assign.None && !b.Window.Events[b.reply].IsSuccess) {
-		exited = keepStates(b.copyStates(states, 0), func(s *state) bool { return s.bounded })
+	outerPolicy, isAssumed := f.exitPolicy, instruction.HasOnlyAssumedExits && f.program.Mined
+	if instruction.ExitsAtFailure && b.showsFailure && (f.call != nil || b.reply != assign.None && !b.Window.Events[b.reply].IsSuccess) &&
+		(!isAssumed || b.followsReceivedFailure()) {
+		var score logspace.Score
+		if f.exitPolicy = scoreExits; isAssumed {
+			f.exitPolicy, score = exitAfterFailure, earlyExitScore
+		}
+		exited = keepStates(b.copyStates(states, score), func(s *state) bool { return s.bounded })
 		for index := range exited {
 			exited[index].bounded = false
 		}
@@ -296,8 +311,11 @@ func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, st
 	for index := range states {
 		states[index].bounded = states[index].bounded && (!instruction.Replies || instruction.ExitsAtFailure)
 	}
+	if f.exitPolicy = scoreExits; isAssumed {
+		f.exitPolicy = skipExits
+	}
 	states = b.executeBranches(f, instruction, states)
-	f.skipsExits = outerSkipsExits
+	f.exitPolicy = outerPolicy
 	return b.concatenateStates(exited, b.concatenateStates(b.exitUnprofiled(f, states), states))
 }
 

@@ -13,6 +13,20 @@ func (b *Builder) mayLeaveCallsOpen(call *program.Instruction) bool {
 	return call.FanoutAll && call.IsMined && b.hasFailureReply()
 }
 
+// exitPolicy says which states decide at a choice with program.Instruction.IsAssumedExit. The others pass it at no cost.
+type exitPolicy uint8
+
+const (
+	scoreExits       exitPolicy = iota // all, since the profile shows another exit from the fork
+	exitAfterFailure                   // those for which hasJustReceivedFailure holds
+	skipExits                          // none, since the fork is awaited
+)
+
+// hasJustReceivedFailure reports whether the latest call of s failed other than by a timeout, at a packet that the run's reply directly follows.
+func (b *Builder) hasJustReceivedFailure(s *state) bool {
+	return s.previous != program.Timeout && b.Window.Library.IsFailureOutcome(s.previous) && s.clock[0].anchor > b.Window.Events[b.reply].Time-maxReorder
+}
+
 // followsReceivedFailure reports whether the run's reply is a failure that directly follows a received one. Without that sign, an exit
 // that the profile lacks would fit any failure after a wait.
 func (b *Builder) followsReceivedFailure() bool {

@@ -145,9 +145,6 @@ func (b *Builder) executeReply(f *frame, instruction *program.Instruction, state
 	if f.program.Kind != wire.KindCall {
 		return states
 	}
-	if f.skipsExits {
-		return states[:0]
-	}
 	states, repeated := b.extractStates(states, nil, func(s *state) bool { return s.replied })
 	if replyType := b.findUnprofiledType(f); replyType >= 0 && instruction.Failure && replyType != instruction.Type {
 		repeated = b.concatenateStates(repeated, b.replyUnprofiled(f, instruction, replyType, states))

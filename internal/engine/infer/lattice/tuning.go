@@ -191,5 +191,6 @@ const (
 	maxBacklogCount   = 500
 )
 
-// earlyExitScore is the log probability that a handler fails at the first failure of a fanout, without awaiting the other calls.
+// earlyExitScore is the log probability that a handler fails at the first failure of a fanout, or of parallel calls whose profile
+// does not show that, without awaiting the other calls.
 const earlyExitScore = -2 * logspace.Bit

@@ -142,6 +142,10 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 			l.compileMessage(handler, step, instruction)
 		}
 		followsFailure, firstInnerMessage := handler.hasUnhandledFailure, len(handler.Messages)
+		outerDepth := handler.forkDepth
+		if instruction.Operation == Parallel {
+			handler.forkDepth++
+		}
 		for branch, steps := range step.Branches {
 			firstMessage := len(handler.Messages)
 			instruction.Branches = append(instruction.Branches, l.compileBlock(handler, steps))
@@ -151,6 +155,8 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 				}
 			}
 		}
+		handler.forkDepth = outerDepth
+		instruction.IsAssumedExit = handler.Mined && outerDepth > 0 && isUnprofiledExit(instruction, handler.Messages[firstInnerMessage:])
 		compileStartGaps(step, instruction)
 		instruction.Replies = instruction.Operation == Reply || slices.ContainsFunc(instruction.Branches, func(branch []Instruction) bool {
 			return slices.ContainsFunc(branch, func(inner Instruction) bool { return inner.Replies })
@@ -161,11 +167,20 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 		if instruction.Operation == Choice || instruction.Operation == Loop {
 			l.compileDecisions(handler, step, instruction, followsFailure)
 		}
-		if instruction.Operation == Choice && slices.ContainsFunc(instruction.Branches, sendsFailure) {
+		if instruction.Operation == Choice && !instruction.IsAssumedExit && slices.ContainsFunc(instruction.Branches, sendsFailure) {
 			handler.hasUnhandledFailure = false
 		}
 	}
 	return block
+}
+
+// isUnprofiledExit reports whether choice is optional, and its messages are all failure replies that the profile lacks.
+func isUnprofiledExit(choice *Instruction, messages []*Instruction) bool {
+	isOther := func(message *Instruction) bool {
+		return message.Operation != Reply || !message.Failure || message.IsProfiled
+	}
+	return choice.Operation == Choice && len(messages) > 0 && !slices.ContainsFunc(messages, isOther) &&
+		slices.ContainsFunc(choice.Branches, func(branch []Instruction) bool { return len(branch) == 0 })
 }
 
 // markEarlyReplies sets ExitsAtFailure and HasOnlyAssumedExits of fork, and HasConcurrentReply of its messages.

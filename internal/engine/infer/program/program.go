@@ -62,6 +62,8 @@ type Handler struct {
 	recoveryCount     int // of the profiled activations that repeated a failed call with success
 	// hasUnhandledFailure, during compilation: a call has a failure without a case, and no choice has reacted to it.
 	hasUnhandledFailure bool
+	// forkDepth, during compilation, counts the parallel steps around the current one.
+	forkDepth int
 }
 
 // Instruction is a compiled model.Step.
@@ -75,6 +77,8 @@ type Instruction struct {
 	ExitsAtFailure, HasConcurrentReply bool
 	// HasOnlyAssumedExits: ExitsAtFailure holds, it has a call, and the profile has none of those replies.
 	HasOnlyAssumedExits bool
+	// IsAssumedExit: it is a Choice in a mined Parallel that can only send a failure reply and return, which no profiled activation did.
+	IsAssumedExit bool
 	// IsReaction: the message is a failure in a branch that seems to be taken only after another failure.
 	IsReaction bool
 	IsProfiled bool // the profile has the message

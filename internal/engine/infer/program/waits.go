@@ -45,10 +45,12 @@ func (i *Instruction) EstimateExpiry(wait delay.Ticks) float64 {
 // after elapsed.
 func (h *Handler) EstimateDeadline(call *Instruction, spent, elapsed delay.Ticks) float64 {
 	switch {
+	case !slices.Contains(h.Messages, call):
+		// The call is that of a hidden callee. The enclosing call expires at the same time, and explains the failure.
 	case call.Timeout > 0:
-		// A known timeout is the whole deadline. In a hidden callee, that of an enclosing call fires at the same time, and explains the failure.
+		// A known timeout is the whole deadline.
 		tolerance := call.Timeout / deadlineToleranceDivisor
-		if spent > 2*tolerance && max(elapsed-call.Timeout, call.Timeout-elapsed) < tolerance && slices.Contains(h.Messages, call) {
+		if spent > 2*tolerance && max(elapsed-call.Timeout, call.Timeout-elapsed) < tolerance {
 			return sharedDeadlineProbability
 		}
 	case 2*spent < elapsed:
