@@ -36,3 +36,18 @@ The second is `TestRequestWhoseEventsMeetAFaultCountsOnce`, which is expected to
 
 `TestRelatedFaults` has five more cases, `TestReplyIsLateAtTheCalleeUnlessItsFlowHasQueuedIt` and `TestRequestKeepsTheSuspectsBeforeItsLastOne` are new, and two expected failures now pass.
 An entry has a wait for each received call that it answered late by itself, and a symptom up to three more suspects and a flag. Neither size was measured.
+
+## Unused seeds
+
+Seeds 104001 to 104008 of the random application and 104001 and 104002 of the signalling one, in every outage scenario and `no-fault`: 12 hosts at 1,000 messages/s, 219 faults. Both programs read the same files.
+"Now" has other changes of the engine too, and precedes the bound by the median in `bug-incidents-of-abandoned-calls.md`.
+
+| | named | exact | false incidents | of those, at 0.9 or more | counts within 5%, of the exact | stated over true requests: 10%, median, 90% |
+|---|--:|--:|--:|--:|--:|---|
+| `7b392ee0` | 211 | 196 | 4 of 213 | 3 | 52 | 0.74, 1.02, 1.64 |
+| now | 215 | 203 | 6 of 221 | 3 | 65 | 0.68, 1.01, 1.49 |
+
+Each random seed has 95% to 100% named. The 98.2% misses the target of 99%, and the counts miss theirs by far. The two new false incidents have `may_follow`, at 0.49 and 0.50. The three confident ones are the same in both programs, all of seed 104008, and were not examined.
+Of the incidents below 0.6, 6 of 9 are right; from 0.6 to 0.97, 20 of 20; from 0.97 to 0.99, 43 of 46; and above, 146 of 146. The confidence was not fitted to that.
+
+Four of those workloads were at first wholly or partly `not_indexed`: the solver read blocks at the time 0, which made each entry's provenance invalid. They were measured again with that read removed.
