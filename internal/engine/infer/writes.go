@@ -188,12 +188,12 @@ func (a *assembly) listMemberBlocks() ([]wire.Block, error) {
 // listLateAborts returns the final versions of the blocks whose end aborts an unsent call that a hidden activation of moves still awaits.
 // That activation then continues. No tile has this path unless it sends on the wire, since its caller may have timed out long before.
 func (a *assembly) listLateAborts(moves []move) (aborted []wire.Block, err error) {
-	var writeTime int64
+	var writeTime int64 // 0 until a captured request dates the write
 	for _, next := range moves {
 		if isRequest(&next) {
 			writeTime = max(writeTime, next.event.Time)
 		}
-		if !next.isUnsent() || next.depth == 0 || next.instruction.Operation != program.Call || next.outcome != program.NoMessage {
+		if writeTime == 0 || !next.isUnsent() || next.depth == 0 || next.instruction.Operation != program.Call || next.outcome != program.NoMessage {
 			continue
 		}
 		blocks, err := a.listFinalBlocks(timeline.TileAt(writeTime+MaxLookahead), writeTime, func(block *wire.Block) bool {

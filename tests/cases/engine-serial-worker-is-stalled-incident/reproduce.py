@@ -27,28 +27,56 @@ http.createServer((request, response) => {
   queue = mode === 'serial' ? queue.then(handleRequest) : handleRequest();
 }).listen(port);
 """
-CHAIN = (("PlanJourney", "desk", "gateway"), ("GetTrain", "gateway", "timetable"), ("GetFare", "timetable", "fares"))
+CHAIN = (
+    ("PlanJourney", "desk", "gateway"),
+    ("GetTrain", "gateway", "timetable"),
+    ("GetFare", "timetable", "fares"),
+)
 
 
 def create_chain_site(directory: str) -> Site:
-    messages = [{"name": "GetTrain", "kind": "call", "path": "/trains/{train}"}, {"name": "GetFare", "kind": "call", "path": "/fares/{train}"}]
-    protocol = dict(FRONT_PROTOCOL, ports=["8080", "9001"], messages=messages + FRONT_PROTOCOL["messages"])
+    messages = [
+        {"name": "GetTrain", "kind": "call", "path": "/trains/{train}"},
+        {"name": "GetFare", "kind": "call", "path": "/fares/{train}"},
+    ]
+    protocol = dict(
+        FRONT_PROTOCOL,
+        ports=["8080", "9001"],
+        messages=messages + FRONT_PROTOCOL["messages"],
+    )
     components = [
         ("desk", "Desk", "office", None, ["gateway"]),
         ("gateway", "Gateway", "app-1", 8080, ["timetable"]),
         ("timetable", "Timetable", "app-2", 9001, ["fares"]),
         ("fares", "Fares", "app-3", 9001, []),
     ]
-    site = Site(directory, [protocol], {"office": False, "app-1": True, "app-2": True, "app-3": True}, components)
+    site = Site(
+        directory,
+        [protocol],
+        {"office": False, "app-1": True, "app-2": True, "app-3": True},
+        components,
+    )
     for train in range(1, 1001):
         now, calls = float(train), [None]
         for message, caller, callee in CHAIN:
             now += 0.0005 * site.random.lognormvariate(0, 0.9)
-            calls.append(site.add_profile_message(calls[-1], "call", message, caller, callee, now, {"train": str(train)}))
+            calls.append(
+                site.add_profile_message(
+                    calls[-1],
+                    "call",
+                    message,
+                    caller,
+                    callee,
+                    now,
+                    {"train": str(train)},
+                )
+            )
         now += site.random.uniform(0.002, 0.006)
         for _, caller, callee in reversed(CHAIN):
             now += 0.0007 * site.random.lognormvariate(0, 0.9)
-            site.add_profile_message(calls.pop(), "reply", "Success", callee, caller, now)
+            site.add_profile_message(
+                calls.pop(), "reply", "Success", callee, caller, now
+            )
     site.build_model(None, ["--max-activation", "10s"])
     return site
 
@@ -57,8 +85,29 @@ def find_violations(directory: str) -> list[str]:
     site = create_chain_site(directory)
     with ProgramNetwork(site) as network:
         fares = network.start_program("app-3", "node", "-e", FARES, port=9001)
-        network.start_program("app-2", "node", "-e", CALLER, 9001, site.addresses["app-3"], "fares", 200, "" if IS_CONTROL else "serial", port=9001)
-        network.start_program("app-1", "node", "-e", CALLER, 8080, site.addresses["app-2"], "trains", 300, port=8080)
+        network.start_program(
+            "app-2",
+            "node",
+            "-e",
+            CALLER,
+            9001,
+            site.addresses["app-3"],
+            "fares",
+            200,
+            "" if IS_CONTROL else "serial",
+            port=9001,
+        )
+        network.start_program(
+            "app-1",
+            "node",
+            "-e",
+            CALLER,
+            8080,
+            site.addresses["app-2"],
+            "trains",
+            300,
+            port=8080,
+        )
         network.start_captures(12)
         for delay, number in ((3, signal.SIGSTOP), (7, signal.SIGCONT)):
             threading.Timer(delay, fares.send_signal, [number]).start()
@@ -66,7 +115,17 @@ def find_violations(directory: str) -> list[str]:
         network.send_journeys(range(1, 251), mean_pause=0.04, is_concurrent=True)
         end = time.time()
         time.sleep(10)
-    result = json.loads(site.run_command("incidents", "--start", f"{start:.6f}", "--end", f"{end:.6f}", "--format", "json").stdout)
+    result = json.loads(
+        site.run_command(
+            "incidents",
+            "--start",
+            f"{start:.6f}",
+            "--end",
+            f"{end:.6f}",
+            "--format",
+            "json",
+        ).stdout
+    )
     if result["status"] != "complete" or not result["incidents"]:
         raise RuntimeError(f"expected a complete result with an incident: {result}")
     return [
