@@ -2,10 +2,10 @@ package cases
 
 // openCases lists the scripts that fail today. A fix removes its script from this list.
 var openCases = []openCase{
-	{bug: "incident-hosts", name: "engine-serial-worker-is-stalled-incident", isRace: true},
 	{bug: "long-calls", name: "round3/known-52-wrong-outcome-at-decoder-limits"},
 	{bug: "peer-capture", name: "clients-import-accepts-capture-of-sole-peer", isRace: true},
 	{bug: "stopped-agents", name: "round5/known-stopped-agent-taints-other-traces", isRace: true},
 	{bug: "unregistered-agent", name: "core-unregistered-agent-changes-complete-answers", isRace: true},
 	{bug: "centre-repair", name: "round5/storage-repair-leaves-centre-without-copy", isRace: true},
+	{bug: "incident-hosts", name: "engine-serial-worker-is-stalled-incident", isRace: true},
 }
