@@ -17,6 +17,9 @@ The first four changes below were measured together: 116 faults were named befor
 
 A caller that is no longer absorbed has `may_follow` and half the confidence, since a wait can still be the reason.
 
+Keeping rare refusals at first broke `limits-wrong-coverage-and-incident-after-1000-holes`, whose timetable refuses its only call every 6 s for 110 minutes, and which expects no `failing` incident. That incident was arguably true. Such sparse
+refusals now need an earlier success in the window (`TestSparseRefusalsWithoutAnEarlierSuccessAreNoIncident`). The cost: that fault of a rarely called component leaves the alert after 15 minutes. `7b392ee0` never listed it.
+
 ## What failed
 
 - Counting a silence after a burst of unanswered calls towards the second that a fault must last. It was built for a component with 25 timeouts in 0.5 s whose callers then met other faults, and gained nothing: that one is hidden, so its host's messages are its successes.

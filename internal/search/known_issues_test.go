@@ -69,6 +69,18 @@ func TestRarelyCalledComponentThatFailsEveryCallIsAnIncident(t *testing.T) {
 	checkIncidents(t, listIncidents(1500*time.Millisecond))
 }
 
+func TestSparseRefusalsWithoutAnEarlierSuccessAreNoIncident(t *testing.T) {
+	t.Parallel()
+	for interval, expected := range map[time.Duration]int{1500 * time.Millisecond: 0, 100 * time.Millisecond: 1} {
+		incidents := listCallIncidents(t, journeytest.BinaryTCP, interval, Request{}, func(connection *journeytest.Connection, at time.Duration, callID int) {
+			connection.Send(at, journeytest.Server, journeytest.Message{Type: "ServerError", CallID: callID}, journeytest.BothTaps)
+		})
+		if len(incidents) != expected {
+			t.Errorf("a refusal every %v gives the incidents %+v, expected %d", interval, incidents, expected)
+		}
+	}
+}
+
 func TestShortFaultHasEndedOneSecondAfterItsLastFailure(t *testing.T) {
 	t.Parallel()
 	const faultStart, faultEnd = 8 * time.Second, 10 * time.Second

@@ -206,7 +206,7 @@ func (s *suspect) listEpisodes(symptoms []*Symptom) (episodes []*fault) {
 // findFaults returns the incidents among symptoms, which are some of those of s, in their order.
 func (s *suspect) findFaults(symptoms []*Symptom) (faults []*fault) {
 	for _, episode := range s.listEpisodes(symptoms) {
-		if s.category == refusalCategory && !episode.hasUnusualRefusals() {
+		if s.category == refusalCategory && (!episode.hasUnusualRefusals() || episode.isSparseWithoutOnset()) {
 			continue
 		}
 		if episode = s.trimEpisode(episode); s.category == refusalCategory {

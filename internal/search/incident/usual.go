@@ -53,6 +53,19 @@ func (f *fault) hasUnusualRefusals() bool {
 	return false
 }
 
+// isSparseWithoutOnset reports whether f has fewer than index.MinRefusalCount refusals in each block, and no success precedes it in the window.
+// Nothing then shows a change: an idle component gets only the calls of a prober or a scanner, which it may always refuse.
+func (f *fault) isSparseWithoutOnset() bool {
+	counts := map[index.Block]int64{}
+	for _, symptom := range f.symptoms {
+		block := index.BlockAt(symptom.FirstTime)
+		if counts[block] += symptom.RequestCount; counts[block] >= index.MinRefusalCount {
+			return false
+		}
+	}
+	return !f.suspect.hasSuccess(f.suspect.site.Window.Start, f.span.Start)
+}
+
 // estimateUsualOdds sets suspect.usualOdds. They are those of the component's own healthy time in the window, however short. A window can
 // have none, so they are at most those of its worst peer. A majority of refusals is usual only as far as the profile has them.
 func estimateUsualOdds(suspects []*suspect, site *Site) {
