@@ -105,3 +105,5 @@ where the captures and the profile equal those of a partial read. It now has a t
 
 **Cost.** A timeout within an arriving body reads as a success if the caller has a fallback and the profile lacks that timeout.
 A partial read of 900 ms under a profile with a timeout of 300 ms has no failure, but a trace confidence of 0.97.
+
+**Open, as `partial-body`.** An independent tester (a model) of the last fix found two regressions against `7b392ee0`, whose scripts are in `tests/cases`. Under a model from spans, a gateway that rejects a fifth of the bodies itself makes its healthy callee `slow` at 0.95, and every partial read by a client without a tap is listed as a failure. The fix stays, since before it every timeout within a body read as a success.

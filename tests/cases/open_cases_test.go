@@ -8,4 +8,6 @@ var openCases = []openCase{
 	{bug: "unregistered-agent", name: "core-unregistered-agent-changes-complete-answers", isRace: true},
 	{bug: "centre-repair", name: "round5/storage-repair-leaves-centre-without-copy", isRace: true},
 	{bug: "incident-hosts", name: "engine-serial-worker-is-stalled-incident", isRace: true},
+	{bug: "partial-body", name: "last-rejected-body-is-slow-incident", isRace: true},
+	{bug: "partial-body", name: "last-uncaptured-partial-reader-is-failure", isRace: true},
 }
