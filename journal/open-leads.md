@@ -1,0 +1,23 @@
+# Leads that nobody has reproduced
+
+Each was seen once, or only read in the code, by an independent tester (a model) or while checking a fix. None is among the known issues yet.
+
+**Could be a wrong answer**
+- On a starved machine, `record-slow-search-omits-calls-in-downtime` gave a `complete` search with 2 of 8 slow calls at `3d293124`. It held on a quiet one, also with the agent down for 2, 4 and 7 s.
+- In the same run, `record-agent-restart-blames-healthy-host` had partial answers about healthy time, and four cases with real programs named other components. All held on a quiet machine; starved programs may really have been slow.
+- The scripts of the spent deadline and of the slow body each failed once at a load average near 190.
+- Under overload, a `partial` result stated `host_unreachable` at 0.984 for an interrupted link, before unindexed time stopped counting as silence.
+- Seed 104008 of the random application has three false incidents at 0.9 or more.
+- `FindUnansweredWrite` may open a false block where a round trip exceeds 250 ms.
+- The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident. A PostgreSQL CancelRequest reads as `aborted`. A hidden call's status 500 is ignored if its spans lack an error tag.
+- `kilnsim faults --previous` with `overload` reports `wrong-missing` for seeds 105200, 105202 and 105203. The ranges are those of the release's reduced answers, so the checker may be wrong.
+
+**Could lose data**
+- An eviction that races a late mount can leave its only copy below the mount.
+- Expiry after a recovery ignores the holds of a skipped backup, and a successor never copies the held objects that it inherits.
+
+**Other**
+- After a recovery, a superseded epoch is listed as `live` again. The gap before a new spool's takeover later reads `expired`.
+- Two hosts whose clocks are 30 to 60 s behind may delay the index of the whole site (`holdPasses`).
+- The import of a grown file with an identical overlap exits 2.
+- `long-wait-reads` did not show in 28 pairs of queries, and may be stale.
