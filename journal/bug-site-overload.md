@@ -61,4 +61,4 @@ The records of a dead host's peers come up to 4 s later. While more than one hos
   most urgent priority, outside the share of the queries.
 - The return of a centre at full size was not run again.
 - **Fresh queries under skew on one core became worse.** The case `known-06` had 34 of 120 refusals in `7b392ee0`, 51 just before these changes, and 104 and 111 after them and the rest of that day's. With three batched
-  rounds it had 99. The cause was not found; the longer lag of deltas, the postponement and the narrower `IsShedding` are untested suspects. `known-04` went from 30 refusals to 5, and holds.
+  rounds it had 99. [No single change explains it](bug-fresh-queries-under-skew.md). `known-04` went from 30 refusals to 5, and holds.
