@@ -10,4 +10,5 @@ var openCases = []openCase{
 	{bug: "incident-hosts", name: "engine-serial-worker-is-stalled-incident", isRace: true},
 	{bug: "partial-body", name: "last-rejected-body-is-slow-incident", isRace: true},
 	{bug: "partial-body", name: "last-uncaptured-partial-reader-is-failure", isRace: true},
+	{bug: "10.5", name: "round3/known-06-fresh-queries-refused-under-skew", isRace: true},
 }
