@@ -64,3 +64,9 @@ The valid run's answers were not scored: its results were fetched, and the clust
 The fifth run was of `7b392ee0` on eight collectors, with a sender that was less late (steal 3.5): 9% complete, 27% refused.
 
 **Why the last were last.** In the valid run the hottest host has a collector to itself, which computes on 5.6 cores. Hot hosts hold 35 workers, the deltas 17 and queries 20. With late agents, attempts at deltas hold 30 to 38 workers and finish a fifth to a half of the deltas. Whether eight collectors do better in a valid storm was not measured.
+
+## On 24 cores, and what stands in the way
+
+docs/benchmarks.md has three alternating runs of `3b54a602` and `43e9737f` on unused seed 106001. They include the cost of all fixes so far. The healthy site takes 16.7 to 19.3 cores instead of 19.8 to 21.7, which is eight times the limit.
+The storm is no better: 1 to 2% are right within 1 s, and 73 to 84% are refused, against 60 to 80%. It needs about 33 cores, and the deltas alone took 15 (bug-site-overload.md). Their profile and the solver's are flat: local changes gained about 4% and 2% (speed-deltas.md).
+So the order of work helps only where the cores suffice. The next gain must come from removing a stage's work: repairs that first fail at pending time, and the solving of earlier runs in each window.
