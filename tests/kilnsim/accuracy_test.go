@@ -47,7 +47,7 @@ func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int)
 		t.Errorf("%s has only %d failures", r.Name, count)
 	}
 	for metric, floor := range floors {
-		r.checkMetric(t, metric, func(t testing.TB) {
+		r.checkMetric(t, metric, floor, func(t testing.TB, floor float64) {
 			if metrics[metric].Share() < floor {
 				t.Errorf("%s: %s is %v, below the floor of %g", r.Name, metric, metrics[metric], floor)
 			}
@@ -59,7 +59,7 @@ func (r accuracyRow) checkLimits(t testing.TB, floors limits, allowedErrors int)
 func (r accuracyRow) checkCeilings(t testing.TB, allowedErrors int) {
 	t.Helper()
 	for metric, ceiling := range calibrationCeilings {
-		r.checkMetric(t, metric, func(t testing.TB) {
+		r.checkMetric(t, metric, ceiling, func(t testing.TB, ceiling float64) {
 			if ratio := r.Accuracy.Metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
 				t.Errorf("%s: %s is %v, above the ceiling of %g", r.Name, metric, ratio, ceiling)
 			}
@@ -67,26 +67,38 @@ func (r accuracyRow) checkCeilings(t testing.TB, allowedErrors int) {
 	}
 }
 
-// knownMisses holds the known issue of each limit that the product misses, by the names of the test and the metric.
-var knownMisses = map[[2]string]string{
-	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}: "accuracy-floors",
-	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                     "accuracy-floors",
-
-	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}: "outage-targets",
-	{"TestAccuracyInOutages/host-death,random,structure", score.FaultyHost}:             "outage-targets",
-	{"TestAccuracyInOutages/host-death,signalling,spans", score.FaultyHost}:             "outage-targets",
-	{"TestAccuracyInOutages/host-death,signalling,spans", score.StatedCause}:            "outage-targets",
-	{"TestAccuracyInOutages/slow-dependency,signalling,structure", score.FaultyHost}:    "outage-targets",
+// knownMiss is a limit that the product misses.
+type knownMiss struct {
+	issue string
+	bound float64 // the measured share, rounded away from the limit; a worse share fails the test
 }
 
-// checkMetric runs check, which must fail exactly if knownMisses lists it.
-func (r accuracyRow) checkMetric(t testing.TB, metric string, check func(testing.TB)) {
+// knownMisses is indexed by the names of the test and the metric.
+var knownMisses = map[[2]string]knownMiss{
+	{"TestAccuracyOfSimulatedApplications/signalling/single-flight", score.StatedCause}: {"accuracy-floors", 0.70},
+	{"TestCalibrationBesideADeadCallee", score.ConfidentStepsWrong}:                     {"accuracy-floors", 0.007},
+	{"TestCalibrationInAStorm/9722", score.ConfidentStepsWrong}:                         {"7.5", 0.008},
+
+	{"TestAccuracyInOutages/link-interruption,signalling,structure", score.StatedCause}:   {"outage-targets", 0.86},
+	{"TestAccuracyInOutages/host-death,random,structure", score.FaultyHost}:               {"outage-targets", 0.90},
+	{"TestAccuracyInOutages/host-death,signalling,spans", score.FaultyHost}:               {"outage-targets", 0.98},
+	{"TestAccuracyInOutages/host-death,signalling,spans", score.StatedCause}:              {"outage-targets", 0.81},
+	{"TestAccuracyInOutages/slow-dependency,signalling,structure", score.FaultyHost}:      {"outage-targets", 0.98},
+	{"TestAccuracyInOutages/flapping,signalling,structure", score.StatedCause}:            {"outage-targets", 0.76},
+	{"TestAccuracyInOutages/flapping,signalling,structure", score.FaultyHost}:             {"outage-targets", 0.97},
+	{"TestAccuracyInOutages/switch-interruption,signalling,structure", score.StatedCause}: {"outage-targets", 0.85},
+	{"TestAccuracyInOutages/switch-interruption,signalling,structure", score.FaultyHost}:  {"outage-targets", 0.97},
+}
+
+// checkMetric runs check with limit. If knownMisses lists the metric, check must fail with limit and pass with the bound.
+func (r accuracyRow) checkMetric(t testing.TB, metric string, limit float64, check func(t testing.TB, limit float64)) {
 	t.Helper()
 	t.Logf("%s: %s %v", r.Name, metric, r.Accuracy.Metrics[metric])
-	if issue := knownMisses[[2]string{t.Name(), metric}]; issue != "" {
-		testutil.ExpectFailure(t, issue, check)
+	if miss, found := knownMisses[[2]string{t.Name(), metric}]; found {
+		testutil.ExpectFailure(t, miss.issue, func(t testing.TB) { check(t, limit) })
+		check(t, miss.bound)
 	} else {
-		check(t)
+		check(t, limit)
 	}
 }
 
@@ -146,10 +158,9 @@ func TestCalibrationBesideRefusedEvents(t *testing.T) {
 
 func TestCalibrationInAStorm(t *testing.T) {
 	t.Parallel()
-	measureRandomApplication(t, "storm", "7002", "12").checkLimits(t, nil, 1)
-	measureRandomApplication(t, "storm", "9728", "12").checkLimits(t, nil, 1)
-	row := measureRandomApplication(t, "storm", "9722", "12")
-	testutil.ExpectFailure(t, "7.5", func(t testing.TB) { row.checkLimits(t, nil, 1) })
+	for _, seed := range []string{"7002", "9728", "9722"} {
+		t.Run(seed, func(t *testing.T) { measureRandomApplication(t, "storm", seed, "12").checkLimits(t, nil, 1) })
+	}
 }
 
 func TestCalibrationUnderAborts(t *testing.T) {

@@ -20,9 +20,7 @@ func TestAccuracyInOutages(t *testing.T) {
 	t.Parallel()
 	workloads := [][3]string{{"host-death", "random", bench.StructureModel}, {"host-death", "signalling", bench.SpansModel}}
 	for _, name := range scenario.ListOutageNames() {
-		if name != "flapping" && name != "switch-interruption" { // they take too long; link-interruption has their kind of fault
-			workloads = append(workloads, [3]string{name, "signalling", bench.StructureModel})
-		}
+		workloads = append(workloads, [3]string{name, "signalling", bench.StructureModel})
 	}
 	for _, flags := range workloads {
 		t.Run(strings.Join(flags[:], ","), func(t *testing.T) {

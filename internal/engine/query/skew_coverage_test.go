@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,6 +117,9 @@ func TestAbsentCoverageIsNoClockSkew(t *testing.T) {
 	})
 }
 
+// In skewedHoleCases the peer's packets around the hole start searches for its clock, which name the hole. Nothing else may change.
+var skewedHoleCases = []string{"full/70000ctl-0011.9s", "loss/70022ctl-0051.9s"}
+
 // Each agent has a watermark, and one may have stopped. Later a hole remains, and at last nothing is absent.
 func TestObservationWithoutTransientGapNeverChanges(t *testing.T) {
 	t.Parallel()
@@ -131,10 +135,12 @@ func TestObservationWithoutTransientGapNeverChanges(t *testing.T) {
 			tails = append(tails, tail)
 		}
 		withTails, withHole, whole := site.observeAll(t, tails), site.observeAll(t, []timeline.Missing{hole}), site.observeAll(t, nil)
-		compare := func(earlier, later []*wire.Observation) {
+		compare := func(t testing.TB, earlier, later []*wire.Observation, ignored ...timeline.Missing) {
 			t.Helper()
 			for index, early := range earlier {
-				if late := later[index]; !timeline.HasTransient(early.Missing) && !(slices.Equal(early.Missing, late.Missing) &&
+				late := later[index]
+				lateMissing := slices.DeleteFunc(slices.Clone(late.Missing), func(missing timeline.Missing) bool { return slices.Contains(ignored, missing) })
+				if !timeline.HasTransient(early.Missing) && !(slices.Equal(early.Missing, lateMissing) &&
 					reflect.DeepEqual(early.Events, late.Events) && slices.Equal(early.PossibleLoss, late.PossibleLoss)) {
 					tileCount := len(earlier) / len(tails)
 					t.Fatalf("without %v and then %v, tile %d of %s has %d events, the possible loss %v and lacks %v; later %d, %v and %v",
@@ -143,10 +149,13 @@ func TestObservationWithoutTransientGapNeverChanges(t *testing.T) {
 				}
 			}
 		}
-		compare(withTails, whole)
-		compare(withHole, whole)
-		if site.skew < time.Second { // otherwise the peer's packets around the hole start searches for its clock, which name the hole
-			compare(withTails, withHole)
+		compare(t, withTails, whole)
+		compare(t, withHole, whole)
+		if slices.Contains(skewedHoleCases, strings.TrimPrefix(t.Name(), "TestObservationWithoutTransientGapNeverChanges/")) {
+			compare(t, withTails, withHole, hole)
+			testutil.ExpectFailure(t, "skewed-hole", func(t testing.TB) { compare(t, withTails, withHole) })
+		} else {
+			compare(t, withTails, withHole)
 		}
 	})
 }

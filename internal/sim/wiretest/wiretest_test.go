@@ -41,12 +41,26 @@ func TestFailingExecutionsKeepTheProperties(t *testing.T) {
 	t.Parallel()
 	subjects, err := ReadSubjects(t.Context(), "testdata/failing.corpus")
 	testutil.NoError(t, err)
-	report := RunCampaign(t.Context(), GenerateCases(subjects, Lossless, 0), len(subjects))
-	testutil.ExpectFailure(t, "generated-variants", func(t testing.TB) {
-		if report.FailedCount > 0 {
-			t.Error(report)
+	// Each execution has exactly its listed classes of violation, each as often as it is listed.
+	knownClasses := map[uint64][]string{
+		2: {"http evidence: a tap that holds the message is said to lack it"},
+		4: {"http message: captured reply is absent"},
+		5: {"rasta outcome: answered call is stated as unanswered (the caller's tap has the reply)", "rasta pair: split trace"},
+	}
+	for c := range GenerateCases(subjects, Lossless, 0) {
+		remaining := c.CheckProperties(t.Context()).Violations
+		for _, class := range knownClasses[c.Seed] {
+			testutil.ExpectFailure(t, "generated-variants", func(t testing.TB) {
+				if index := slices.IndexFunc(remaining, func(violation oracle.Violation) bool { return violation.Class == class }); index >= 0 {
+					t.Errorf("seed %d: %v", c.Seed, remaining[index])
+					remaining = slices.Delete(remaining, index, index+1)
+				}
+			})
 		}
-	})
+		for _, violation := range remaining {
+			t.Errorf("seed %d: %s: %s", c.Seed, violation.Class, violation.Detail)
+		}
+	}
 }
 
 func TestOracleRejectsAlteredAnswers(t *testing.T) {
