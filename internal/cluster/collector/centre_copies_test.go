@@ -204,3 +204,26 @@ func TestFullCentreDeletesItsDuplicatesForSegmentsThatItLacks(t *testing.T) {
 		}
 	})
 }
+
+// With the default retention, partitions are sealed every ten minutes, and retention runs once a minute.
+func TestFullCentreFreesItsActivePartitionWithinSeconds(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		const diskSize = 2 << 20
+		f := startFixture(t, 7, configureCentres(3, func(index int, config *collector.Config) {
+			if config.Retention = 24 * time.Hour; index >= 3 {
+				config.MaxStoredBytes = diskSize
+			}
+		}))
+		epoch, tileCount := makeLiveEpoch(1, -1), 0
+		f.uploadTiles(epoch, -1, 0)
+		f.Stop(5)
+		for ; f.Nodes[3].GetReplica().GetUsage().FreeBytes > diskSize/50; tileCount += 100 {
+			f.storeTiles(epoch, tileCount, tileCount+100, 0, 3, 4)
+		}
+		f.storeTiles(epoch, tileCount, tileCount*7/4, 0, 1, 2)
+		time.Sleep(30 * time.Second)
+		if count := f.countSegments(3, 4); count != tileCount*7/4 {
+			t.Errorf("the full centre has %d of %d segments", count, tileCount*7/4)
+		}
+	})
+}

@@ -186,8 +186,9 @@ func (n *Node) openServices() error {
 	n.reader.ReadArchive, n.derived.FetchArchived = n.archive.ReadWindow, n.archive.FetchRecord
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
-		SurveyCopies: n.repair.SurveyCopies, ShrinkPartitions: n.repair.ShrinkPartitions, ListDeleted: n.status.ListDeleted,
-		HasArchive: n.archive.IsRequired, SelectVerified: n.archive.SelectVerified,
+		SurveyCopies: n.repair.SurveyCopies, ShrinkPartitions: n.repair.ShrinkPartitions, FreeZoneSpace: n.repair.FreeZoneSpace,
+		ListDeleted: n.status.ListDeleted,
+		HasArchive:  n.archive.IsRequired, SelectVerified: n.archive.SelectVerified,
 	}, metrics)
 	n.holds = &holds.Service{Cluster: n.cluster, Node: n, Records: n.derived, Interval: retention.GetStepInterval(n.config.Retention)}
 	n.cluster.DescribeStorage = n.describeStorage

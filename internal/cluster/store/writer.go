@@ -99,10 +99,19 @@ func (s *Store) createWriter() (*writer, error) {
 }
 
 // Seal ends the active partition, if there is one, so that it can expire.
-func (s *Store) Seal() error {
+func (s *Store) Seal() error { return s.sealActive(func(PartitionID) bool { return true }) }
+
+// SealPartition is Seal if id is the active partition. Afterwards no record is appended to id.
+func (s *Store) SealPartition(id PartitionID) error {
+	return s.sealActive(func(active PartitionID) bool { return active == id })
+}
+
+func (s *Store) sealActive(isSelected func(PartitionID) bool) error {
+	var old *writer
 	s.writerMutex.Lock()
-	old := s.writer
-	s.writer = nil
+	if s.writer != nil && isSelected(s.writer.partition.ID) {
+		old, s.writer = s.writer, nil
+	}
 	s.writerMutex.Unlock()
 	return s.sealWriter(old)
 }

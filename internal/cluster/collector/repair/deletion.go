@@ -71,7 +71,7 @@ func (s *Service) deleteRedundant(ctx context.Context, members []api.Member, id 
 // that is younger than another by over margin stays. The goroutine that expires partitions must call it.
 func (s *Service) ShrinkPartitions(ctx context.Context, margin time.Duration, deadline time.Time) error {
 	return errors.Join(s.splitAgedPartitions(margin, deadline), s.deleteSurplus(ctx, margin, deadline), s.rebalanceDisk(ctx, margin, deadline),
-		s.freeZoneSpace(ctx, margin, deadline))
+		s.FreeZoneSpace(ctx, margin, deadline))
 }
 
 // keepsZones reports whether others are in as many zones as a segment needs, or as with this collector.

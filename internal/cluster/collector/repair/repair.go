@@ -56,9 +56,9 @@ type Service struct {
 	markedKeys    atomic.Pointer[map[store.Key]bool] // of deleteCopies
 	surplusPass   surplusPass
 
-	handOverWarning             rate.Sometimes
-	oldestReceipts              map[store.PartitionID]time.Time // of sealed partitions, for splitAgedPartitions
-	partitionsWithoutDuplicates map[store.PartitionID]bool      // of freeZoneSpace
+	handOverWarning    rate.Sometimes
+	oldestReceipts     map[store.PartitionID]time.Time // of sealed partitions, for splitAgedPartitions
+	checkedEntryCounts map[store.PartitionID]int       // of the partitions in which FreeZoneSpace has found no duplicate
 	// Only the goroutine of Run uses these. See updateDeferral.
 	defersThirdCopies bool
 	lossSeenAt        time.Time
@@ -71,8 +71,8 @@ func New(cluster *membership.Cluster, local *replica.Replica, records *derived.S
 	s := &Service{
 		cluster: cluster, replica: local, derived: records, retention: retention, scheduler: scheduler,
 		handOverWarning: rate.Sometimes{Interval: time.Minute}, oldestReceipts: map[store.PartitionID]time.Time{},
-		partitionsWithoutDuplicates: map[store.PartitionID]bool{},
-		queue:                       queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}, urgentAttempts: map[store.PartitionID]int{}},
+		checkedEntryCounts: map[store.PartitionID]int{},
+		queue:              queue{pending: map[store.PartitionID]bool{}, shortages: map[store.PartitionID]shortage{}, urgentAttempts: map[store.PartitionID]int{}},
 		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber.",
 		}),

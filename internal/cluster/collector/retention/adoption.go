@@ -20,6 +20,9 @@ import (
 // adoptionPollInterval is the period at which a collector tests whether a restoration has ended.
 const adoptionPollInterval = 250 * time.Millisecond
 
+// zoneSpaceRetryDelay is the time between a failed call of Config.FreeZoneSpace and the next.
+const zoneSpaceRetryDelay = 5 * time.Second
+
 // restorationKey identifies a restoration, also among the histories of a recovered catalog.
 type restorationKey struct {
 	index       uint64
@@ -31,11 +34,16 @@ func (s *Service) isAwaitingBackup(state *catalog.State) bool {
 	return s.HasArchive(state) && state.IsRecovering()
 }
 
-// waitForStep returns after GetStepInterval, or false once ctx ends. Meanwhile it calls adoptSegments.
+// waitForStep returns after GetStepInterval, or false once ctx ends. Meanwhile it calls adoptSegments and FreeZoneSpace.
 func (s *Service) waitForStep(ctx context.Context) bool {
 	deadline := time.Now().Add(GetStepInterval(s.Period))
+	var retryAt time.Time
 	for time.Until(deadline) > adoptionPollInterval && wait.Sleep(ctx, adoptionPollInterval) {
 		s.pollRestoration(ctx)
+		// ShrinkPartitions repeats it, and returns the error.
+		if !time.Now().Before(retryAt) && s.FreeZoneSpace(ctx, GetMargin(s.Period), deadline) != nil {
+			retryAt = time.Now().Add(zoneSpaceRetryDelay)
+		}
 	}
 	s.pollRestoration(ctx)
 	return wait.Sleep(ctx, time.Until(deadline))

@@ -52,6 +52,8 @@ type Config struct {
 	SurveyCopies func(context.Context, *catalog.State, []store.Key, int64) ([]repair.CopyAge, int)
 	// ShrinkPartitions is repair.Service.ShrinkPartitions.
 	ShrinkPartitions func(ctx context.Context, margin time.Duration, deadline time.Time) error
+	// FreeZoneSpace is repair.Service.FreeZoneSpace.
+	FreeZoneSpace func(ctx context.Context, margin time.Duration, deadline time.Time) error
 	// ListDeleted is status.Reporter.ListDeleted.
 	ListDeleted func(context.Context, *catalog.State, time.Time) []catalog.EpochRanges
 	// HasArchive is archive.Service.IsRequired. Segments then leave only through SelectVerified.
