@@ -135,3 +135,28 @@ func TestBlocksFollowFromTheSendersSegments(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPromptExchangeShowsAWorkingPath(t *testing.T) {
+	reverse := func(segment directedSegment) directedSegment {
+		return directedSegment{segment.direction.Reverse(), segment.Segment}
+	}
+	for name, test := range map[string]struct {
+		segments      []directedSegment
+		expectedCount int
+	}{
+		"acknowledged write":         {[]directedSegment{newPayload(0, 0), newAnswer(1, 10, 0)}, 1},
+		"acknowledged reception":     {[]directedSegment{reverse(newPayload(0, 20)), reverse(newAnswer(40, 30, 0))}, 1},
+		"refused attempt":            {[]directedSegment{newSYN(0), newAnswer(1, 0, packet.RST)}, 1},
+		"retransmission to the dead": {[]directedSegment{reverse(newPayload(0, 20)), reverse(newPayload(200, 20))}, 0},
+		"both ends retransmit":       {[]directedSegment{newPayload(0, 0), reverse(newPayload(1, 0))}, 0},
+		"old acknowledgement":        {[]directedSegment{newPayload(0, 0), newAnswer(200, 10, 0)}, 0},
+	} {
+		var connection flow.Connection
+		for _, segment := range test.segments {
+			connection.Segments[segment.direction] = append(connection.Segments[segment.direction], segment.Segment)
+		}
+		if count := len(blocked.SelectExchanged(&connection)); count != test.expectedCount {
+			t.Errorf("%s: %d segments are selected, expected %d", name, count, test.expectedCount)
+		}
+	}
+}

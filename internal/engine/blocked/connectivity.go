@@ -1,12 +1,14 @@
 package blocked
 
 import (
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // One flow cannot show at which end its path is interrupted. That is the end which has lost the larger share of its peers.
@@ -105,4 +107,22 @@ func (c *Connectivity) IsWorseThan(other *Connectivity) bool {
 	}
 	// The other host has lost this one even if it had nothing to send.
 	return len(c.blocked)*other.countHeard() > max(len(other.blocked), 1)*c.countHeard()
+}
+
+// SelectExchanged returns the inbound segments of a TCP connection that belong to a prompt exchange: the host acknowledges their
+// payload or SYN, or they acknowledge the host's. Unlike a segment's presence at a mirror port, that shows a working path.
+func SelectExchanged(connection *flow.Connection) (exchanged []flow.Segment) {
+	isAnswer := func(answer, content *flow.Segment) bool {
+		return (content.Length > 0 || content.Flags&packet.SYN != 0) && answer.Acknowledges(content.GetEnd())
+	}
+	sent := connection.Segments[flow.Outbound]
+	for _, received := range connection.Segments[flow.Inbound] {
+		earlier := flow.SelectSegments(sent, timeline.Range{Start: received.Time - minStall, End: received.Time + 1})
+		later := flow.SelectSegments(sent, timeline.Range{Start: received.Time, End: received.Time + minStall})
+		if slices.ContainsFunc(earlier, func(content flow.Segment) bool { return isAnswer(&received, &content) }) ||
+			slices.ContainsFunc(later, func(answer flow.Segment) bool { return isAnswer(&answer, &received) }) {
+			exchanged = append(exchanged, received)
+		}
+	}
+	return exchanged
 }

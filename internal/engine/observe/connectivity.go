@@ -1,8 +1,12 @@
 package observe
 
 import (
+	"cmp"
+	"slices"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/blocked"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -77,13 +81,42 @@ func (o *Observer) measureConnectivity(store Store, host deployment.HostIndex, i
 		connectivity.AddBlocks(blocks)
 		missing = append(missing, selectUnreadableWithHoles(absent)...)
 		if tile.Range().Overlaps(blocked.GetReceptionRange(instant)) {
-			connectivity.AddPackets(r.readPackets(tile), instant)
+			connectivity.AddPackets(r.readArrivedPackets(tile), instant)
 		}
 	}
 	for tile := timeline.TileAt(instant); connectivity.IsQuiet() && tile.Range().Overlaps(interruption) && r.err == nil; tile++ {
-		packets := r.readPackets(tile)
+		packets := r.readArrivedPackets(tile)
 		connectivity.AddLaterPackets(packets, interruption)
 		missing = append(missing, selectUnreadableWithHoles(packets.Missing)...)
 	}
 	return connectivity, missing, r.err
+}
+
+// readArrivedPackets returns the Connections and the Missing of tile without the inbound segments that may not have reached the host.
+// A mirror port also holds those that the switch has received for a disconnected host, or has sent to a dead one.
+func (r *reader) readArrivedPackets(tile timeline.Tile) *flow.Packets {
+	packets := r.readPackets(tile)
+	if r.model.Deployment.FindTap(r.host) == nil {
+		return packets
+	}
+	arrived := &flow.Packets{Connections: slices.Clone(packets.Connections), Missing: packets.Missing}
+	for index := range arrived.Connections {
+		if connection := &arrived.Connections[index]; connection.Flow.Transport == wire.TCP {
+			connection.Segments[flow.Inbound] = blocked.SelectExchanged(connection)
+		} else if r.model.Deployment.ShareTap(r.host, connection.Peer) {
+			connection.Segments[flow.Inbound] = r.selectEgressCopies(connection, tile)
+		}
+	}
+	return arrived
+}
+
+// selectEgressCopies returns the inbound segments of connection, whose peer shares the host's tap, that the tap has captured a second
+// time. A single copy has the same time for both hosts.
+func (r *reader) selectEgressCopies(connection *flow.Connection, tile timeline.Tile) []flow.Segment {
+	peer := r.newReader(r.store, connection.Peer)
+	sent := peer.readPackets(tile).FindConnection(connection.Flow.Reverse()).Segments[flow.Outbound]
+	r.err = cmp.Or(r.err, peer.err)
+	return slices.DeleteFunc(slices.Clone(connection.Segments[flow.Inbound]), func(received flow.Segment) bool {
+		return len(flow.SelectSegments(sent, timeline.Range{Start: received.Time, End: received.Time + 1})) > 0
+	})
 }

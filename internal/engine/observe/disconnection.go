@@ -53,7 +53,7 @@ func (t *packetTimes) Size() int { return 8 * (len(t[flow.Inbound]) + len(t[flow
 
 func (r *reader) readPacketTimes(tile timeline.Tile) *packetTimes {
 	return readStage(r, packetTimeStage, tile, func(r *reader, tile timeline.Tile) *packetTimes {
-		times, connections := &packetTimes{}, r.readPackets(tile).Connections
+		times, connections := &packetTimes{}, r.readArrivedPackets(tile).Connections
 		for direction := range times {
 			for i := range connections {
 				for _, segment := range connections[i].Segments[direction] {
