@@ -13,4 +13,20 @@ Leads from a reading of the fix in bug-operator-restore-finds.md. Both were then
 
 **Cost.** An operator who corrects the URL of a restore has to create the marker, as does one whose cluster an earlier version has attached. One listing for each period with unevicted time, once per leader process, in a marked archive.
 
-**What remains.** An eviction that is verified just before the mount, or on a collector that mounts later than the leader and before the move is committed, leaves its only copy below the mount. The scrubber reports it, and the files have to be copied.
+## An eviction that raced the mount
+
+A lead from a reading, which `TestMountDuringTheVerificationOfAnEvictionLosesNothing` then showed: the time was `unavailable`, and the cluster refused the mounted archive.
+
+**Fix.** A verification ends with a second check of the location. The move is now a command of its own, which fails if anything is evicted, and an eviction that was verified before it is void after it
+(`TestMoveAndEvictionExcludeEachOther`). That covers a collector that mounts later than the leader. *Keeping the copies until a later check* was rejected by reasoning: the other holders delete theirs once they see the eviction.
+
+**Cost.** One listing for each verification, and two fields under protocol 6.
+
+**What remains.** Time that was evicted before the mount is below it. The cluster then refuses the mounted archive until the operator has copied the files.
+
+## `operator-replaced-archive-stays-empty`
+
+**Found by** an independent tester (a model) of the operator's tools. After an empty archive had replaced a lost one, the errors stopped, but held time was written again only by the scrubber, up to 17 days later.
+
+**Cause and fix.** The rewrite required a restored predecessor, and ran once in each process. It now runs in each round while the archive has the cluster's marker.
+`TestEmptyArchiveThatReplacesALostOneGetsWhatTheCollectorsHave` failed before. In such an archive it costs one listing in ten minutes for each period with unevicted time.

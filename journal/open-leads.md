@@ -12,10 +12,6 @@ Each was seen once, or only read in the code, by an independent tester (a model)
 - The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident. A PostgreSQL CancelRequest reads as `aborted`. A hidden call's status 500 is ignored if its spans lack an error tag.
 - `kilnsim faults --previous` with `overload` reports `wrong-missing` for seeds 105200, 105202 and 105203. The ranges are those of the release's reduced answers, so the checker may be wrong.
 
-**Could lose data**
-- An eviction that races a late mount can leave its only copy below the mount.
-- Expiry after a recovery ignores the holds of a skipped backup, and a successor never copies the held objects that it inherits.
-
 **Other**
 - After a recovery, a superseded epoch is listed as `live` again. The gap before a new spool's takeover later reads `expired`.
 - Two hosts whose clocks are 30 to 60 s behind may delay the index of the whole site (`holdPasses`).

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 )
 
 // The catalog records which time is in the archive, but not in which objects: their names say that. Archived time keeps its owner,
@@ -48,6 +49,15 @@ type Period struct {
 	Index      uint64   // of the last addition
 	ArchivedAt int64    // the time of the last addition, in Unix seconds
 	Clusters   []string // the ids of the clusters that have written them
+	// Copiers are the ids of the clusters that have copied held time from the objects of Clusters. It requires State.HasProtocol6.
+	Copiers []string `json:",omitempty"`
+}
+
+// ListWriters returns the sorted ids of the clusters that may have objects of p.
+func (p Period) ListWriters() []string { return mergeIDs(p.Clusters, p.Copiers) }
+
+func mergeIDs(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // HostArchive is the time of one host that the archive has of its owners. Each list is sorted and disjoint.
@@ -73,6 +83,10 @@ type ArchiveUpdate struct {
 	Fill []EpochRanges `json:"fill,omitempty"`
 	// Adopt names time of which a collector has segments; see applyAdoption. It requires State.HasProtocol6.
 	Adopt []EpochRanges `json:"adopt,omitempty"`
+	// Copy adds this cluster to the Period.Copiers of the periods with these starts. It requires State.HasProtocol6.
+	Copy []int64 `json:"copy,omitempty"`
+	// Move sets Ancestry.IsMarked, unless time is evicted. It requires State.HasProtocol6.
+	Move bool `json:"move,omitempty"`
 	// Revert, in logs of protocol 5, names time that is archived again unless it is evicted.
 	Revert      []EpochRanges `json:"revert,omitempty"`
 	BackupIndex uint64        `json:"backup_index,omitempty"`
@@ -187,6 +201,13 @@ func (s *State) applyArchiveUpdate(update ArchiveUpdate) {
 		s.expirePeriod(GetPeriod(update.Expire.Start))
 	case update.Forget != nil && periods[update.Forget.Start].Index == update.Forget.Index:
 		delete(periods, update.Forget.Start)
+	case update.Move && !s.HasEvicted():
+		archive.IsMarked = true
+	}
+	for _, start := range update.Copy {
+		if period, found := periods[start]; found {
+			periods[start] = period.merge(Period{Copiers: []string{s.ClusterID}})
+		}
 	}
 	for _, filled := range update.Fill {
 		if host, found := hosts[filled.Host]; found {
@@ -225,7 +246,7 @@ func (s *State) addArchived(additions []EpochRanges, archivedAt int64, isDowntim
 func (s *State) recordWrite(ranges []timeline.Range, archivedAt int64) {
 	for _, part := range SplitByPeriod(ranges...) {
 		start := GetPeriod(part.Start).Start
-		s.Archive.Periods[start] = s.Archive.Periods[start].merge(Period{s.Index, archivedAt, []string{s.ClusterID}})
+		s.Archive.Periods[start] = s.Archive.Periods[start].merge(Period{Index: s.Index, ArchivedAt: archivedAt, Clusters: []string{s.ClusterID}})
 	}
 }
 
@@ -248,9 +269,38 @@ func (s *State) applyRewrite(rewrite ArchiveAddition) {
 
 // merge returns the Period that has the objects of both p and other.
 func (p Period) merge(other Period) Period {
-	clusters := slices.Concat(p.Clusters, other.Clusters)
-	slices.Sort(clusters)
-	return Period{max(p.Index, other.Index), max(p.ArchivedAt, other.ArchivedAt), slices.Compact(clusters)}
+	return Period{max(p.Index, other.Index), max(p.ArchivedAt, other.ArchivedAt), mergeIDs(p.Clusters, other.Clusters), mergeIDs(p.Copiers, other.Copiers)}
+}
+
+// ListInheritedHeld returns, by epoch, the held and captured time of a host in the periods with objects of other clusters. That includes
+// the rivals of disputed time.
+func (s *State) ListInheritedHeld(name string) (inherited []EpochRanges) {
+	host := s.Hosts[name]
+	held := timeline.SubtractRanges(intersectRanges(listHeld(s.Holds, name), host.Archived), host.Downtime)
+	held = timeline.MergeRanges(slices.DeleteFunc(SplitByPeriod(held...), func(part timeline.Range) bool {
+		return !slices.ContainsFunc(s.Archive.Periods[GetPeriod(part.Start).Start].Clusters, func(id string) bool { return id != s.ClusterID })
+	}))
+	byEpoch := map[uint64][]timeline.Range{}
+	for _, part := range held {
+		for _, owner := range host.ClipSpans(part) {
+			byEpoch[owner.Epoch] = append(byEpoch[owner.Epoch], owner.Range)
+		}
+	}
+	for _, dispute := range host.Disputes {
+		byEpoch[dispute.Rival] = append(byEpoch[dispute.Rival], host.ListRivalRanges(dispute.Rival, held)...)
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
+		inherited = append(inherited, EpochRanges{name, epoch, timeline.MergeRanges(byEpoch[epoch])})
+	}
+	return inherited
+}
+
+// listHeld returns the time of a host that any of holds keeps.
+func listHeld(holds []api.Hold, name string) (held []timeline.Range) {
+	for _, hold := range holds {
+		held = append(held, hold.ListHeld(name)...)
+	}
+	return timeline.MergeRanges(held)
 }
 
 // ListArchiveExpiring returns the evicted time of a host in period that no hold keeps.
@@ -280,6 +330,16 @@ func (s *State) ListEvictable(candidate EpochRanges) []timeline.Range {
 	return slices.DeleteFunc(parts, func(part timeline.Range) bool {
 		return s.Archive.Periods[GetPeriod(part.Start).Start].Index > s.Archive.BackupIndex
 	})
+}
+
+// HasEvicted reports whether the archive has the only copy of any time.
+func (s *State) HasEvicted() bool {
+	for _, host := range s.Hosts {
+		if len(host.Evicted) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // GetArchive returns State.Archive, or its zero value.

@@ -32,6 +32,10 @@ type Backup struct {
 	RestoredIndex uint64            `json:"restored_index,omitempty"`
 	Versions      map[string]uint64 `json:"versions,omitempty"`
 	Positions     Positions         `json:"positions,omitempty"`
+	// HoldIndexes is, by id, the Change.Index of each hold that has one.
+	HoldIndexes map[string]uint64 `json:"hold_indexes,omitempty"`
+	// RecreatedHoldIDs are the Holds that may be later than their release in the catalog. Only State.AddRevised sets it.
+	RecreatedHoldIDs []string `json:"recreated_hold_ids,omitempty"`
 	// Discarded is by host. Only State.AddRevised sets it.
 	Discarded map[string]DiscardedChanges `json:"discarded,omitempty"`
 	// Revised is, by host, the time that Hosts replaces in the catalog. Only State.AddRevised sets it, so no stored backup has it.
@@ -45,6 +49,8 @@ type Ancestry struct {
 	HoldIDs    []string         `json:",omitempty"` // of the holds that were taken over from Sources, sorted
 	// Skipped is the StoredBackup.WrittenAt of the cluster's own backups that a recovery could not read. They are kept until one is read.
 	Skipped []int64 `json:",omitempty"`
+	// Unread is, by cluster, the Skipped of the other clusters that neither they nor this one have read since.
+	Unread map[string][]int64 `json:",omitempty"`
 	// Unscanned is, by cluster, the sorted starts of the periods in which a scan could not read an object that may be intact.
 	Unscanned map[string][]int64 `json:",omitempty"`
 	// Positions is that of the cluster's own backups that it has taken over.
@@ -64,7 +70,12 @@ func (s *State) MakeBackup() Backup {
 		Hosts: map[string]Host{}, Periods: archive.Periods, Holds: s.Holds, Models: s.Models, Revocations: s.Revocations,
 		Ancestry: archive.Ancestry, ListsAllObjects: archive.RestoredIndex > 0, LiveSpans: map[string]Span{},
 		UnarchivedSpans: map[string][]Span{}, History: s.GetRecoveryTime(), RestoredIndex: archive.RestoredIndex,
-		Versions: map[string]uint64{}, Positions: s.getPositions(),
+		Versions: map[string]uint64{}, Positions: s.getPositions(), HoldIndexes: map[string]uint64{},
+	}
+	for _, hold := range s.Holds {
+		if index := s.getHoldIndex(hold.ID); index > 0 {
+			backup.HoldIndexes[hold.ID] = index
+		}
 	}
 	for name, host := range s.Hosts {
 		described := timeline.MergeRanges(slices.Concat(host.Archived, host.Expired))
@@ -154,6 +165,25 @@ func (a *Ancestry) AddHolds(holds []api.Hold) {
 	a.HoldIDs = slices.Compact(ids)
 }
 
+// AddUnread records the backups that source has skipped or not read, unless a successor among all has taken over that record.
+func (a *Ancestry) AddUnread(source StoredBackup, all []StoredBackup) {
+	if source.getPrecedence(all) == supersededPrecedence {
+		return
+	}
+	unread := map[string][]int64{}
+	for _, byCluster := range []map[string][]int64{a.Unread, source.Ancestry.Unread, {source.ClusterID: source.Ancestry.Skipped}} {
+		for id, times := range byCluster {
+			if len(times) > 0 {
+				unread[id] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(unread[id], times))))
+			}
+		}
+	}
+	a.Unread = unread
+}
+
+// MayLackHolds reports whether an unreadable backup may have holds that the catalog lacks.
+func (a Ancestry) MayLackHolds() bool { return len(a.Skipped)+len(a.Unread) > 0 }
+
 // The precedence of a backup decides only between two captures of one instant, or between a capture and its removal.
 const (
 	currentPrecedence    = iota
@@ -166,15 +196,35 @@ func (b StoredBackup) getPrecedence(all []StoredBackup) int {
 	switch {
 	case slices.ContainsFunc(all, func(other StoredBackup) bool { return other.succeeds(b) }):
 		return supersededPrecedence
-	case slices.ContainsFunc(all, func(other StoredBackup) bool {
-		_, isSource := b.Ancestry.Sources[other.ClusterID]
-		return isSource && !b.outlasts(other)
-	}):
+	case slices.ContainsFunc(all, b.isForkOf):
 		return forkPrecedence
 	case slices.ContainsFunc(all, func(other StoredBackup) bool { return other.outlasts(b) }):
 		return retiredPrecedence
 	}
 	return currentPrecedence
+}
+
+// isTrial reports whether b was restored from a cluster that has run longer and has archived no less recent time, and that is no such fork
+// itself. The source of a migration can run longer too, but its agents have moved.
+func (b StoredBackup) isTrial(all []StoredBackup) bool {
+	return slices.ContainsFunc(all, func(source StoredBackup) bool {
+		return b.isForkOf(source) && source.getCaptureEnd() >= b.getCaptureEnd() && !slices.ContainsFunc(all, source.isForkOf)
+	})
+}
+
+func (b StoredBackup) isForkOf(other StoredBackup) bool {
+	_, isSource := b.Ancestry.Sources[other.ClusterID]
+	return isSource && !b.outlasts(other)
+}
+
+// getCaptureEnd returns the end of the latest archived or expired time.
+func (b Backup) getCaptureEnd() (end int64) {
+	for _, host := range b.Hosts {
+		if len(host.Spans) > 0 {
+			end = max(end, host.Spans[len(host.Spans)-1].End)
+		}
+	}
+	return end
 }
 
 func sortByPrecedence(backups []StoredBackup) []StoredBackup {
@@ -190,8 +240,12 @@ func MergeBackups(backups []StoredBackup, now int64) Backup {
 	merged, disputes := makeEmptyBackup(), KnownDisputes{}
 	for _, next := range sortByPrecedence(backups) {
 		isSuperseded, inherited := next.getPrecedence(backups) == supersededPrecedence, next.groupInherited(backups)
+		var holds []api.Hold
+		if !isSuperseded {
+			holds = next.listKeptHolds(backups)
+		}
 		for name, host := range next.Hosts {
-			host = host.dropDeleted(name, inherited)
+			host = host.dropDeleted(name, inherited, holds)
 			if !next.ListsAllObjects {
 				host.Unarchived = slices.Concat(host.listEpochGaps(), host.Unarchived, listRanges(next.listUnarchivedSpans(name)))
 			}
@@ -212,11 +266,10 @@ func MergeBackups(backups []StoredBackup, now int64) Backup {
 		for start, period := range next.Periods {
 			merged.Periods[start] = merged.Periods[start].merge(period)
 		}
-		if !isSuperseded {
-			merged.Holds = mergeHolds(merged.Holds, next.listKeptHolds(backups))
-		}
+		merged.Holds = mergeHolds(merged.Holds, holds)
+		isTrial := next.isTrial(backups)
 		for _, model := range next.Models {
-			model.IsInherited = true
+			model.IsInherited, model.IsTrial = true, model.IsTrial || isTrial
 			merged.Models = insertModel(merged.Models, model)
 		}
 		merged.Revocations = mergeRevocations(merged.Revocations, next.Revocations)
@@ -234,6 +287,7 @@ func makeEmptyBackup() Backup {
 // inheritedPeriods are periods of a backup whose objects only other clusters have written, each of which has a backup.
 type inheritedPeriods struct {
 	ranges  []timeline.Range
+	copied  []timeline.Range // those with Period.Copiers
 	writers []StoredBackup
 }
 
@@ -244,7 +298,11 @@ func (b StoredBackup) groupInherited(all []StoredBackup) []inheritedPeriods {
 			return other.ClusterID == b.ClusterID || !slices.Contains(period.Clusters, other.ClusterID)
 		})
 		if key := strings.Join(period.Clusters, " "); len(writers) == len(period.Clusters) && len(writers) > 0 {
-			byWriters[key] = inheritedPeriods{append(byWriters[key].ranges, GetPeriod(start)), writers}
+			group := inheritedPeriods{append(byWriters[key].ranges, GetPeriod(start)), byWriters[key].copied, writers}
+			if len(period.Copiers) > 0 {
+				group.copied = append(group.copied, GetPeriod(start))
+			}
+			byWriters[key] = group
 		}
 	}
 	groups := slices.Collect(maps.Values(byWriters))
@@ -254,10 +312,12 @@ func (b StoredBackup) groupInherited(all []StoredBackup) []inheritedPeriods {
 	return groups
 }
 
-// dropDeleted returns h without the inherited time that all its writers have expired or removed, and so may have deleted.
-func (h Host) dropDeleted(name string, groups []inheritedPeriods) Host {
-	var deleted []timeline.Range
+// dropDeleted returns h without the inherited time that all its writers have expired or removed, and so may have deleted. The time of holds
+// stays where it has been copied.
+func (h Host) dropDeleted(name string, groups []inheritedPeriods, holds []api.Hold) Host {
+	var deleted, copied []timeline.Range
 	for _, group := range groups {
+		copied = append(copied, group.copied...)
 		for _, span := range h.Spans {
 			ranges := clipRanges(group.ranges, span.Range)
 			for _, writer := range group.writers {
@@ -268,7 +328,7 @@ func (h Host) dropDeleted(name string, groups []inheritedPeriods) Host {
 			deleted = append(deleted, ranges...)
 		}
 	}
-	deleted = intersectRanges(deleted, h.Archived)
+	deleted = timeline.SubtractRanges(intersectRanges(deleted, h.Archived), intersectRanges(listHeld(holds, name), copied))
 	h.Spans, h.HostArchive = subtractFromSpans(h.Spans, deleted), h.subtractRanges(deleted)
 	return h
 }

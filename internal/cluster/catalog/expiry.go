@@ -19,6 +19,9 @@ type Expiry struct {
 	Ranges []EpochRanges `json:"ranges"`
 	// EvictsOnly leaves the time that is not archived unchanged.
 	EvictsOnly bool `json:"evicts_only,omitempty"`
+	// RequiresUnmarked makes it void once Ancestry.IsMarked: the cluster has left the archive in which Ranges were verified. It requires
+	// State.HasProtocol6.
+	RequiresUnmarked bool `json:"requires_unmarked,omitempty"`
 }
 
 // EpochRanges is the time that some segments of one epoch cover.
@@ -128,6 +131,9 @@ func (s *State) ListExpiring(candidate EpochRanges, cutoff int64) []timeline.Ran
 
 // applyExpiry leaves Host.Version unchanged, since it changes no owner and must not invalidate a takeover.
 func (s *State) applyExpiry(expiry Expiry) {
+	if expiry.RequiresUnmarked && s.GetArchive().IsMarked {
+		return
+	}
 	s.Hosts = maps.Clone(s.Hosts)
 	for _, candidate := range expiry.Ranges {
 		expiring := s.ListExpiring(candidate, expiry.Cutoff)

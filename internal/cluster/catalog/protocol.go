@@ -19,9 +19,10 @@ func (c Command) needsProtocol5() bool {
 
 // needsProtocol6 reports whether a replica of protocol 5 would skip c, or apply it differently.
 func (c Command) needsProtocol6() bool {
-	return c.Archive != nil && (c.Archive.Rewrite != nil || c.Archive.Restore != nil || c.Archive.Fill != nil || c.Archive.Adopt != nil) ||
+	return c.Archive != nil && (c.Archive.Rewrite != nil || c.Archive.Restore != nil || c.Archive.Fill != nil || c.Archive.Adopt != nil ||
+		c.Archive.Copy != nil || c.Archive.Move) || c.Expire != nil && c.Expire.RequiresUnmarked ||
 		c.IsRecovery || c.RecoveredAt != 0 || c.Promote != nil || c.Claim != nil && c.Claim.Skipped != nil ||
-		c.Publish != nil && c.Publish.IsInherited || c.Announce != nil && c.Announce.IsInherited
+		c.Publish != nil && (c.Publish.IsInherited || c.Publish.IsTrial) || c.Announce != nil && (c.Announce.IsInherited || c.Announce.IsTrial)
 }
 
 // checkProtocol refuses a command that a member may be too old for. A state that lags refuses more, never less.

@@ -54,6 +54,13 @@ func (s *State) FindChange(matches func(Change) bool) (Change, bool) {
 	return Change{}, false
 }
 
+// getHoldIndex returns the Change.Index of the last creation or release of a hold, or 0.
+func (s *State) getHoldIndex(id string) uint64 {
+	object := Command{ReleaseHold: id}.NameObject()
+	latest, _ := s.FindChange(func(change Change) bool { return change.Object == object })
+	return latest.Index
+}
+
 // IsOutdated reports whether the object of command may have changed after the BaseIndex of its Request.
 func (s *State) IsOutdated(command Command) bool {
 	object := command.NameObject()

@@ -56,7 +56,9 @@ func SplitBackup(backup Backup) (parts []Backup) {
 	}
 	for _, hold := range backup.Holds {
 		part := selectPart(hold)
-		part.Holds = append(part.Holds, hold)
+		if part.Holds = append(part.Holds, hold); slices.Contains(backup.RecreatedHoldIDs, hold.ID) {
+			part.RecreatedHoldIDs = append(part.RecreatedHoldIDs, hold.ID)
+		}
 	}
 	for _, model := range backup.Models {
 		part := selectPart(model)
@@ -113,9 +115,9 @@ func (s *State) applyRestoration(restoration Restoration) {
 		s.Archive.Periods[start] = period
 	}
 	s.Holds = mergeHolds(s.Holds, removeMatches(restoration.Holds, func(hold api.Hold) bool {
-		object := Command{ReleaseHold: hold.ID}.NameObject()
-		_, hasChanged := s.FindChange(func(change Change) bool { return change.Object == object })
-		return hasChanged && !slices.ContainsFunc(s.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID }) // it was released
+		index := s.getHoldIndex(hold.ID)
+		isReleased := index > 0 && !slices.ContainsFunc(s.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID })
+		return isReleased && (index > s.RecoveryIndex || !slices.Contains(restoration.RecreatedHoldIDs, hold.ID))
 	}))
 	s.markInherited(restoration.InheritedModels)
 	for _, model := range restoration.Models {
@@ -250,17 +252,19 @@ func mergeHolds(holds, added []api.Hold) []api.Hold {
 	return holds
 }
 
-// insertModel returns models with added, in order of publication and with the inherited ones first.
+// insertModel returns models with added, in order of publication and with those of trials and then the inherited ones first.
 func insertModel(models []Model, added Model) []Model {
 	isLater := func(model Model) bool {
-		if model.IsInherited != added.IsInherited {
+		if model.IsTrial != added.IsTrial {
+			return added.IsTrial
+		} else if model.IsInherited != added.IsInherited {
 			return added.IsInherited
 		}
 		return model.PublishedAt.After(added.PublishedAt)
 	}
 	isEqual := func(model Model) bool { return model.isSamePublication(added.ModelInfo) }
-	if index := slices.IndexFunc(models, isEqual); index >= 0 && !added.PublishedAt.After(models[index].PublishedAt) ||
-		index >= 0 && isLater(models[index]) {
+	if index := slices.IndexFunc(models, isEqual); index >= 0 &&
+		(isLater(models[index]) || models[index].IsTrial == added.IsTrial && !added.PublishedAt.After(models[index].PublishedAt)) {
 		return models
 	}
 	models = removeMatches(models, isEqual)

@@ -141,8 +141,20 @@ func (m *historyModel) checkRestored(t *testing.T, restored *State) {
 			t.Errorf("period %d had an owner, but lacks %v", index, missing)
 		}
 	}
-	if !slices.IsSortedFunc(restored.Models, func(a, b Model) int { return a.PublishedAt.Compare(b.PublishedAt) }) {
-		t.Errorf("the models %v are not in order of publication", restored.Models)
+	trialCount := len(removeMatches(restored.Models, func(model Model) bool { return !model.IsTrial }))
+	for index, models := range [][]Model{restored.Models[:trialCount], restored.Models[trialCount:]} {
+		if !slices.IsSortedFunc(models, func(a, b Model) int { return a.PublishedAt.Compare(b.PublishedAt) }) ||
+			slices.ContainsFunc(models, func(model Model) bool { return model.IsTrial != (index == 0) }) {
+			t.Errorf("the models %v are not those of trials and then the others, each in order of publication", restored.Models)
+		}
+	}
+	// Neither the first cluster nor the one that ran last is a trial.
+	for _, state := range []*State{m.states[0], m.states[slices.Index(m.writtenAt, slices.Max(m.writtenAt))]} {
+		for _, model := range state.Models {
+			if !model.IsTrial && slices.ContainsFunc(restored.Models[:trialCount], func(other Model) bool { return other.Version == model.Version }) {
+				t.Errorf("model %s of %s counts as that of a trial", model.Version, state.ClusterID)
+			}
+		}
 	}
 	for _, state := range m.states {
 		for _, hold := range state.Holds {
@@ -267,5 +279,43 @@ func TestReplayedAttachmentRegainsTheTimeThatItHadExpired(t *testing.T) {
 	repaired := applyNext(damaged, listRestorations(t, damaged, damaged.SelectRevivable(merged), false, Ancestry{})...)
 	if host := repaired.Hosts["host"]; !slices.Equal(host.Evicted, []timeline.Range{span}) || len(host.Expired) > 0 {
 		t.Errorf("host %+v, expected %v evicted", host, span)
+	}
+}
+
+func TestModelOfATestClusterDoesNotReplaceThatOfItsSource(t *testing.T) {
+	publish := func(state *State, version string, publishedAt int64) *State {
+		return applyNext(state, Command{Publish: &Model{ModelInfo: api.ModelInfo{Version: version, PublishedAt: time.Unix(publishedAt, 0).UTC()}}})
+	}
+	checkOrder := func(name string, state *State, expected ...string) {
+		var versions []string
+		for _, model := range state.Models {
+			versions = append(versions, model.Version)
+		}
+		if !slices.Equal(versions, expected) {
+			t.Errorf("%s: the models are %v, expected %v", name, versions, expected)
+		}
+	}
+	source := publish(publish(startProduction(t), "old", 1), "current", 2)
+	second := publish(publish(restoreAll(t, newTestState("second"), storeBackup(source, 3)), "old", 4), "new", 5)
+	test := []StoredBackup{storeBackup(source, 7), storeBackup(second, 6)}
+	successor := restoreAll(t, newTestState("successor"), test...)
+	checkOrder("test", successor, "new", "old", "current")
+	checkOrder("second restore", restoreAll(t, newTestState("last"), append(test, storeBackup(successor, 8))...), "new", "old", "current")
+	checkOrder("migration", restoreAll(t, newTestState("successor"), storeBackup(source, 6), storeBackup(second, 7)), "current", "old", "new")
+	withAgents := evictTime(claimTime(second, 2, getModelPeriod(1)), 2, getModelPeriod(1))
+	checkOrder("migration beside an idle source", restoreAll(t, newTestState("successor"), storeBackup(source, 7), storeBackup(withAgents, 6)),
+		"current", "old", "new")
+}
+
+func TestMoveAndEvictionExcludeEachOther(t *testing.T) {
+	span := getModelPeriod(0)
+	ranges := []EpochRanges{{"host", 1, []timeline.Range{span}}}
+	state := applyNext(claimTime(restoreAll(t, newTestState("cluster")), 1, span), Command{Archive: &ArchiveUpdate{Add: &ArchiveAddition{Captured: ranges}}})
+	move, evict := Command{Archive: &ArchiveUpdate{Move: true}}, Command{Expire: &Expiry{Cutoff: 1, Ranges: ranges, EvictsOnly: true, RequiresUnmarked: true}}
+	if moved := applyNext(state, move, evict); !moved.Archive.IsMarked || moved.HasEvicted() {
+		t.Errorf("after a move and an eviction, IsMarked is %t and HasEvicted %t", moved.Archive.IsMarked, moved.HasEvicted())
+	}
+	if evicted := applyNext(state, evict, move); evicted.Archive.IsMarked || !evicted.HasEvicted() {
+		t.Errorf("after an eviction and a move, IsMarked is %t and HasEvicted %t", evicted.Archive.IsMarked, evicted.HasEvicted())
 	}
 }

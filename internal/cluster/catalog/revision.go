@@ -11,9 +11,15 @@ import (
 // predecessor's that is read late. Its removals, preferences and repeated imports then replace what the catalog has from before them.
 
 // AddRevised adds to merged.Revised the time for which later has a decision that s lacks, and that s has not changed since. If later is the
-// cluster's own, it also drops from merged the captures that s has replaced since, and sets merged.Discarded.
+// cluster's own, it also drops from merged the captures that s has replaced since, and sets merged.Discarded and merged.RecreatedHoldIDs.
 func (s *State) AddRevised(merged *Backup, later StoredBackup) {
 	order := s.newDecisionOrder(later)
+	for _, hold := range later.Holds {
+		// Only a creation that the log of s has too is known to precede a release in s.
+		if index := later.HoldIndexes[hold.ID]; order.isOwn && (index == 0 || index >= order.forkIndex) {
+			merged.RecreatedHoldIDs = append(merged.RecreatedHoldIDs, hold.ID)
+		}
+	}
 	var rewritten []timeline.Range // the periods that have got objects in the discarded part of the log
 	for start, period := range later.Periods {
 		if order.isOwn && order.isNew(period.Index) {

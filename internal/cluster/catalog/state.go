@@ -69,6 +69,8 @@ type Model struct {
 	Compressed []byte `json:"compressed"` // the model file, compressed with zstd
 	// IsInherited marks the model of another cluster, which precedes every model of this one. It requires State.HasProtocol6.
 	IsInherited bool `json:"inherited,omitempty"`
+	// IsTrial marks an inherited model that only a test of a restore has published. It precedes every other model.
+	IsTrial bool `json:"trial,omitempty"`
 }
 
 // Promotion says that Member may be a voter in the first configuration after Index.

@@ -105,6 +105,9 @@ func (s *Service) listBackups(ctx context.Context, state *catalog.State) (backup
 	for _, backups := range listing.byCluster {
 		slices.SortFunc(backups, func(a, b backupObject) int { return cmp.Compare(b.writtenAt, a.writtenAt) })
 	}
+	if err == nil {
+		s.hasMarker.Store(slices.Contains(names, state.ClusterID))
+	}
 	if err == nil && !isKnown && state.GetArchive().BackupIndex > 0 {
 		err = fmt.Errorf("%w; check its URL and its mount; to continue with this archive, and restore the other backups in it, create the empty object %s",
 			errOtherLocation, getMarkerKey(state))

@@ -18,19 +18,20 @@ import (
 
 const deleterCount = 8
 
-// expirePeriods expires the periods whose last addition is older than the retention, by the median of at least two clocks.
+// expirePeriods expires the periods whose last addition is older than the retention, by the median of at least two clocks. It waits for
+// the unreadable backups that may hold them, and for the unreadable objects whose time may be held.
 func (s *Service) expirePeriods(ctx context.Context) (failure error) {
 	clocks := s.cluster.ListClocks()
-	if len(clocks) < 2 {
+	state := s.cluster.GetState()
+	if len(clocks) < 2 || state.GetArchive().MayLackHolds() {
 		return nil
 	}
-	state := s.cluster.GetState()
 	now, _ := membership.FindMedians(clocks)
 	periods := state.GetArchive().Periods
 	previous := s.sweptSizes
 	s.sweptSizes = map[catalog.PeriodVersion]int64{}
 	for _, start := range slices.Sorted(maps.Keys(periods)) {
-		if periods[start].ArchivedAt >= now.Add(-s.Retention).Unix() {
+		if periods[start].ArchivedAt >= now.Add(-s.Retention).Unix() || slices.Contains(state.Archive.Unscanned[state.ClusterID], start) {
 			continue
 		}
 		version := catalog.PeriodVersion{Start: start, Index: periods[start].Index}

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,8 @@ type memoryBucket struct {
 	faults  bucketFaults
 	// location is constant once a collector uses the bucket.
 	location string
+	// retention, unless 0, replaces archiveRetention for the collectors that start afterwards.
+	retention time.Duration
 }
 
 // bucketFaults are called under the mutex of their bucket. Each may be nil.
@@ -235,7 +238,7 @@ type fixture struct {
 func startFixture(t *testing.T, bucket *memoryBucket, configure func(*collector.Config)) *fixture {
 	f := &fixture{t: t, bucket: bucket, configure: configure}
 	f.Cluster = collectortest.Start(t, 3, collectortest.Options{Configure: func(_ int, config *collector.Config) {
-		config.Retention, config.Archive, config.ArchiveRetention = retention, bucket, archiveRetention
+		config.Retention, config.Archive, config.ArchiveRetention = retention, bucket, cmp.Or(bucket.retention, archiveRetention)
 		if f.configure != nil {
 			f.configure(config)
 		}

@@ -148,7 +148,7 @@ type itemVisitor struct {
 // segments. It returns ErrDamaged only if no request has failed otherwise.
 func (r *objectReader) visitPeriod(ctx context.Context, start int64, period catalog.Period, visitor itemVisitor) error {
 	var failure, damage error
-	for _, clusterID := range period.Clusters {
+	for _, clusterID := range period.ListWriters() {
 		listing, err := r.listObjects(ctx, getPeriodDirectory(clusterID, start), period)
 		if err != nil {
 			failure = cmp.Or(failure, err)

@@ -37,9 +37,8 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 	}
 	r := &restoration{Service: s, state: state, ancestry: state.GetArchive().Ancestry, now: s.cluster.GetTime().UnixNano()}
 	r.listing, err = s.listBackups(ctx, state)
-	isMoved := errors.Is(err, errOtherLocation) && r.isMountedLate()
-	if isMoved {
-		err = s.putVerified(ctx, getMarkerKey(state), []byte(state.ClusterID))
+	if errors.Is(err, errOtherLocation) && r.isMountedLate() {
+		err = r.moveToMount(ctx, err)
 	}
 	if err != nil {
 		return err
@@ -59,10 +58,13 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(predecessors) > 0 && (isMoved || slices.Contains(r.listing.names, state.ClusterID)) {
+	if len(predecessors) > 0 && slices.Contains(r.listing.names, state.ClusterID) {
 		r.ancestry.IsMarked = true
 	}
 	if err := r.restorePredecessors(ctx, predecessors); err != nil {
+		return err
+	}
+	if err := r.restoreUnreadBackups(ctx); err != nil {
 		return err
 	}
 	if !isFirst && state.GetArchive().RestoredIndex == 0 {
@@ -74,7 +76,7 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 		return err
 	}
 	isUnchanged := len(predecessors) == 0 && !state.NeedsRestoration() && slices.Equal(r.ancestry.Skipped, state.Archive.Skipped) &&
-		maps.EqualFunc(r.ancestry.Unscanned, state.Archive.Unscanned, slices.Equal)
+		maps.EqualFunc(r.ancestry.Unscanned, state.Archive.Unscanned, slices.Equal) && maps.EqualFunc(r.ancestry.Unread, state.Archive.Unread, slices.Equal)
 	if isUnchanged && !r.ancestry.LacksAuditLog {
 		return nil
 	}
@@ -93,17 +95,24 @@ func (s *Service) restoreBackups(ctx context.Context) error {
 // one has a cluster that had ended before. A mount point that is still empty looks like a new archive. Another URL may be mistyped,
 // and name the archive of another site.
 func (r *restoration) isMountedLate() bool {
-	if r.ancestry.LocationHash != xxh3.HashString(r.Bucket.GetLocation()) {
+	if r.ancestry.LocationHash != xxh3.HashString(r.Bucket.GetLocation()) || r.state.HasEvicted() {
 		return false
-	}
-	for _, host := range r.state.Hosts {
-		if len(host.Evicted) > 0 {
-			return false
-		}
 	}
 	return len(r.ancestry.Sources) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(r.listing.byCluster)), func(backups []backupObject) bool {
 		return backups[0].writtenAt < r.ancestry.AttachedAt
 	})
+}
+
+// moveToMount makes the present location the cluster's archive. The log orders that with every eviction, so it returns refusal if one
+// has come first.
+func (r *restoration) moveToMount(ctx context.Context, refusal error) error {
+	state, err := r.proposeUpdate(ctx, catalog.ArchiveUpdate{Move: true})
+	if err != nil {
+		return err
+	} else if r.ancestry.IsMarked = state.GetArchive().IsMarked; !r.ancestry.IsMarked {
+		return refusal
+	}
+	return r.putVerified(ctx, getMarkerKey(state), []byte(state.ClusterID))
 }
 
 // restoreOwnBackup adds what a recovery has discarded. Without a readable backup, the objects still show the archived time.
@@ -122,22 +131,50 @@ func (r *restoration) restoreOwnBackup(ctx context.Context) error {
 	return r.commitOwnBackup(ctx, own, slices.Compact(slices.Sorted(slices.Values(skipped))))
 }
 
-// restoreSkippedBackup takes over the latest readable backup of catalog.Ancestry.Skipped, and forgets the earlier and the deleted ones.
+// restoreSkippedBackup takes over the result of readSkipped for catalog.Ancestry.Skipped.
 func (r *restoration) restoreSkippedBackup(ctx context.Context) error {
-	candidates := slices.DeleteFunc(slices.Clone(r.listing.byCluster[r.state.ClusterID]), func(backup backupObject) bool {
-		return !slices.Contains(r.ancestry.Skipped, backup.writtenAt)
-	})
-	own, err := r.readFirst(ctx, r.state.ClusterID, candidates)
-	if err != nil && !errors.Is(err, ErrDamaged) {
+	own, remaining, err := r.readSkipped(ctx, r.state.ClusterID, r.ancestry.Skipped)
+	if r.ancestry.Skipped = remaining; err != nil || own.WrittenAt == 0 {
 		return err
 	}
-	r.ancestry.Skipped = slices.DeleteFunc(slices.Clone(r.ancestry.Skipped), func(writtenAt int64) bool {
-		return writtenAt <= own.WrittenAt || !slices.ContainsFunc(candidates, func(backup backupObject) bool { return backup.writtenAt == writtenAt })
-	})
-	if err != nil {
-		return nil // readOrClassify has recorded it
+	return r.commitOwnBackup(ctx, own, remaining)
+}
+
+// restoreUnreadBackups takes over the holds, models and revocations of the results of readSkipped for catalog.Ancestry.Unread. The
+// recovery that has skipped such a backup has found its time by a scan.
+func (r *restoration) restoreUnreadBackups(ctx context.Context) error {
+	unread := map[string][]int64{}
+	for id, skipped := range r.ancestry.Unread {
+		backup, remaining, err := r.readSkipped(ctx, id, skipped)
+		if err != nil {
+			return err
+		} else if len(remaining) > 0 {
+			unread[id] = remaining
+		}
+		merged := catalog.MergeBackups([]catalog.StoredBackup{backup}, r.now)
+		r.ancestry.AddHolds(merged.Holds)
+		part := catalog.Backup{Holds: merged.Holds, Models: merged.Models, Revocations: merged.Revocations}
+		if err := r.commitBackup(ctx, catalog.Restoration{Backup: part}); err != nil {
+			return err
+		}
 	}
-	return r.commitOwnBackup(ctx, own, r.ancestry.Skipped)
+	r.ancestry.Unread = unread
+	return nil
+}
+
+// readSkipped returns the latest readable of a cluster's backups with the times in skipped, or an empty one. remaining is the later
+// ones that still exist.
+func (r *restoration) readSkipped(ctx context.Context, clusterID string, skipped []int64) (_ catalog.StoredBackup, remaining []int64, _ error) {
+	candidates := slices.DeleteFunc(slices.Clone(r.listing.byCluster[clusterID]), func(backup backupObject) bool {
+		return !slices.Contains(skipped, backup.writtenAt)
+	})
+	stored, err := r.readFirst(ctx, clusterID, candidates)
+	if errors.Is(err, ErrDamaged) {
+		err = nil // readOrClassify has recorded it
+	}
+	return stored, slices.DeleteFunc(slices.Clone(skipped), func(writtenAt int64) bool {
+		return writtenAt <= stored.WrittenAt || !slices.ContainsFunc(candidates, func(backup backupObject) bool { return backup.writtenAt == writtenAt })
+	}), err
 }
 
 // commitOwnBackup commits own, and sets catalog.Ancestry.Skipped to skipped.
@@ -176,6 +213,7 @@ func (r *restoration) restorePredecessors(ctx context.Context, backups []catalog
 		all = append(all, backup)
 	}
 	for _, backup := range backups {
+		r.ancestry.AddUnread(backup, all)
 		if backup.IsCurrent(all) && state.Archive != nil {
 			state.AddRevised(&merged, backup)
 		}

@@ -28,6 +28,16 @@ func (b *memoryBucket) failKeys(isFailing func(key string) bool) {
 	b.setFaults(bucketFaults{checkKey: func(key string) error { return map[bool]error{true: errOutage}[isFailing(key)] }})
 }
 
+func decodeBackup(t *testing.T, data []byte) (backup catalog.Backup) {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)) // the option is valid
+	defer decoder.Close()
+	encoded, err := decoder.DecodeAll(data, nil)
+	if err = cmp.Or(err, json.Unmarshal(encoded, &backup)); err != nil {
+		t.Errorf("decode a backup: %v", err)
+	}
+	return backup
+}
+
 // recoverOnFirst destroys the other collectors, and recovers the catalog on collector 0, which must be stopped.
 func (f *fixture) recoverOnFirst() {
 	f.Stop(1, 2)
@@ -161,14 +171,10 @@ func (b observedBucket) PutObject(ctx context.Context, key string, data []byte) 
 func TestBackupHasEveryChangeThatPrecedesItsListing(t *testing.T) {
 	collectortest.RunVirtual(t, func(t *testing.T) {
 		var holdCount, checkCount atomic.Int64
-		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
-		testutil.NoError(t, err)
 		checkBackup := func(data []byte) {
-			var backup catalog.Backup
-			encoded, err := decoder.DecodeAll(data, nil)
 			// The last hold may have been acknowledged since the listing.
-			if err = cmp.Or(err, json.Unmarshal(encoded, &backup)); err != nil || int64(len(backup.Holds)) < holdCount.Load()-1 {
-				t.Errorf("a backup has %d of %d holds (%v)", len(backup.Holds), holdCount.Load(), err)
+			if backup := decodeBackup(t, data); int64(len(backup.Holds)) < holdCount.Load()-1 {
+				t.Errorf("a backup has %d of %d holds", len(backup.Holds), holdCount.Load())
 			}
 			checkCount.Add(1)
 		}

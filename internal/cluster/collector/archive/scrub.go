@@ -21,10 +21,10 @@ const scrubsPerRetention = 2
 func (s *Service) runScrubber(ctx context.Context) {
 	shareCount := max(1, int64(s.Retention/scrubsPerRetention/s.Interval))
 	getTick := func() int64 { return time.Now().UnixNano() / int64(s.Interval) }
-	hasRewrittenHidden := false
+	var rewriteAfter time.Time
 	for next := getTick(); wait.Sleep(ctx, s.Interval/stepsPerInterval); {
-		if !hasRewrittenHidden && s.cluster.IsLeader() && s.cluster.GetState().GetArchive().IsMarked {
-			hasRewrittenHidden = !s.recordError(ctx, writeOperation, s.rewriteHidden(ctx))
+		if s.hasMarker.Load() && s.cluster.IsLeader() && time.Now().After(rewriteAfter) && !s.recordError(ctx, writeOperation, s.rewriteHidden(ctx)) {
+			rewriteAfter = time.Now().Add(s.Interval)
 		}
 		now := getTick()
 		for next = min(max(next, now-shareCount), now+1); next <= now; next++ {
@@ -35,10 +35,13 @@ func (s *Service) runScrubber(ctx context.Context) {
 	}
 }
 
-// rewriteHidden writes again the archived time that the collectors still have, and that no object's name covers. A cluster that has
-// moved to another archive has left its objects in the previous one.
+// rewriteHidden writes again the archived time that the collectors still have, and that no object's name covers. A cluster with a
+// marker has left its objects in a previous archive, and may do so again.
 func (s *Service) rewriteHidden(ctx context.Context) (failure error) {
 	state, err := s.cluster.SyncState(ctx)
+	if err == nil {
+		err = s.checkLocation(ctx, state)
+	}
 	if err != nil {
 		return err
 	}

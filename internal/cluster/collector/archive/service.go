@@ -92,6 +92,8 @@ type Service struct {
 	finishedRoundAt atomic.Pointer[time.Time]
 	// hasNoBackups says that the archive had no backup when this collector started without an attached catalog.
 	hasNoBackups atomic.Bool
+	// hasMarker says that the last successful listing of the backups had the object getMarkerKey.
+	hasMarker atomic.Bool
 	// backedUpIndex is that of the state in the last backup that this leader has written or found intact.
 	backedUpIndex atomic.Uint64
 	// backupMutex serializes updateBackup and restoreBackups, so that no backup has only a part of a restoration.
@@ -200,6 +202,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	tasks.Go(func() { s.runScrubber(ctx) })
+	tasks.Go(func() { s.runHeldCopier(ctx) })
 	for wait.Sleep(ctx, step) {
 		startedAt := time.Now()
 		if isFinished, err := s.archiveHosts(ctx); !s.recordError(ctx, writeOperation, err) && isFinished {

@@ -53,6 +53,10 @@ func (s *Service) SelectVerified(ctx context.Context, state *catalog.State, cand
 		group.Go(func() error { return s.rewriteRanges(ctx, state, next) })
 	}
 	s.recordError(ctx, writeOperation, group.Wait())
+	// A directory that has been mounted meanwhile hides the verified objects.
+	if len(verified) == 0 || s.recordError(ctx, verifyOperation, s.checkLocation(ctx, state)) {
+		return nil
+	}
 	return slices.DeleteFunc(verified, func(candidate catalog.EpochRanges) bool { return len(candidate.Ranges) == 0 })
 }
 

@@ -78,7 +78,9 @@ func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entri
 	}
 	if s.HasArchive(state) { // a younger copy is equal to the archived one, so it needs no survey
 		verified := s.SelectVerified(ctx, state, listExpiring(state, keys, cutoff))
-		return s.commitExpiry(ctx, state, catalog.Expiry{Cutoff: cutoff, Ranges: verified, EvictsOnly: true})
+		return s.commitExpiry(ctx, state, catalog.Expiry{
+			Cutoff: cutoff, Ranges: verified, EvictsOnly: true, RequiresUnmarked: state.HasProtocol6() && !state.GetArchive().IsMarked,
+		})
 	}
 	ages, silentCount := s.SurveyCopies(ctx, state, keys, cutoff)
 	if err := s.checkSurvey(silentCount); err != nil {
