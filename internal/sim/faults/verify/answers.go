@@ -145,7 +145,7 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 	}
 	a.scorers[answer.ModelVersion].AddAnswer(a.truth, selection, answer)
 	if !events[0].Query.CauseOnly && slices.ContainsFunc(answer.Answer.Traces, hasUnexpandedStep) {
-		if encoded, events, err = a.convertReduced(&answer.Answer, o.model.Parameters.MaxActivation, encoded, events); err != nil {
+		if encoded, events, err = a.convertReduced(o, &answer.Answer, encoded, events); err != nil {
 			return err
 		}
 	}

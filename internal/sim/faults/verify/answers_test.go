@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"os"
@@ -32,6 +33,8 @@ type importHistory struct {
 	t     *testing.T
 	files *fixture.Fixture
 	query trace.Query
+	// earlierVersion, if set, is the model version of the reduced answers.
+	earlierVersion string
 }
 
 // The first host uploads the time from the middle of the query's window at lateUpload, and all else is uploaded at firstUpload.
@@ -39,7 +42,7 @@ var firstUpload, earlyRequest, lateUpload, lateRequest = makeRange(1, 2), makeRa
 
 func newImportHistory(t *testing.T, files *fixture.Fixture, o *oracle) *importHistory {
 	start := trace.Time(files.Span.Start + 2*second)
-	h := &importHistory{&history.History{}, o, t, files, trace.Query{Start: start, End: start + trace.Time(second)}}
+	h := &importHistory{&history.History{}, o, t, files, trace.Query{Start: start, End: start + trace.Time(second)}, ""}
 	h.Publications = []history.Publication{{Interval: makeRange(0, 1), Version: o.model.Version()}}
 	for _, host := range files.Hosts {
 		covered, err := files.GetCoverage(host)
@@ -86,7 +89,8 @@ func (h *importHistory) addReducedAnswer(interval timeline.Range, change func(*t
 	h.Faults = append(h.Faults, history.Fault{Interval: interval, Overload: true})
 	h.query.Failures, h.query.CauseOnly = true, true
 	h.addAnswer(interval, func(answer *trace.Answer) {
-		omissions := listOmissions(answer, h.model.Parameters.MaxActivation)
+		answer.ModelVersion = cmp.Or(h.earlierVersion, answer.ModelVersion)
+		omissions := h.listOmissions(answer)
 		if len(omissions) == 0 {
 			h.t.Fatal("the answer has no unexpanded step")
 		}
@@ -215,6 +219,18 @@ func TestPlantedWrongResultsAreViolations(t *testing.T) {
 		}},
 		"causes with an unnamed omission": {[]Rule{WrongMissing}, func(h *importHistory) {
 			h.addReducedAnswer(lateRequest, func(answer *trace.Answer) { answer.Missing = answer.Missing[1:] })
+		}},
+		"causes of an earlier release name only tiles": {nil, func(h *importHistory) {
+			h.earlierVersion = h.model.ComputeVersion(lastTileOmissionRevision)
+			h.addReducedAnswer(lateRequest, keepUnchanged)
+		}},
+		"causes of an earlier release with an unnamed tile": {[]Rule{WrongMissing}, func(h *importHistory) {
+			h.earlierVersion = h.model.ComputeVersion(lastTileOmissionRevision)
+			h.addReducedAnswer(lateRequest, func(answer *trace.Answer) { answer.Missing = answer.Missing[1:] })
+		}},
+		"causes of this release name only tiles": {[]Rule{WrongMissing}, func(h *importHistory) {
+			h.earlierVersion = h.model.ComputeVersion(lastTileOmissionRevision)
+			h.addReducedAnswer(lateRequest, func(answer *trace.Answer) { answer.ModelVersion = h.model.Version() })
 		}},
 		"causes from expired time": {[]Rule{DeletedData, WrongMissing}, func(h *importHistory) {
 			h.addExpiry()

@@ -65,11 +65,13 @@ func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, answer 
 // listWatermarkTails returns, for each host of which answer names unflushed time, all time from the tile of the first
 // such range, and all time from the last. A query reads nothing above the watermark that it fixed at its start. That
 // watermark precedes the first range, unless holes below it are named too. No tail covers what was acknowledged before.
-// While two collectors do not respond, the time above a watermark is unavailable instead of unflushed.
+// While two collectors do not respond, the time above a watermark is unavailable instead of unflushed. That counts only
+// if a fault explains it.
 func (c *checker) listWatermarkTails(answer partialAnswer) (fromFirst, fromLast hostRanges) {
 	fromFirst, fromLast = hostRanges{}, hostRanges{}
+	mayMeetSilence := !c.mustAnswer(answer.event.Collector, answer.event.Interval)
 	for _, missing := range answer.missing { // in time order
-		if missing.Reason != string(timeline.NotFlushed) && missing.Detail != timeline.SilentCollectorsDetail {
+		if missing.Reason != string(timeline.NotFlushed) && (missing.Detail != timeline.SilentCollectorsDetail || !mayMeetSilence) {
 			continue
 		}
 		storedEnd := int64(0)

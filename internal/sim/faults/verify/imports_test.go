@@ -125,3 +125,19 @@ func TestCompleteTimelineMustBeThatOfTheImportedCaptures(t *testing.T) {
 	}
 	t.Fatal("no import changes a complete timeline")
 }
+
+// The checker accepts this timeline, so this test bounds what it hides.
+func TestImportAddsNoVisitToACompleteTimeline(t *testing.T) {
+	t.Parallel()
+	const start = 1799366403897997553
+	l := newLateImport(t)
+	request := newTimelineRequest("unit-c-01", timeline.Range{Start: start, End: start + second/10})
+	early, whole := l.buildTimeline(request, "ctl-006"), l.buildTimeline(request, "")
+	checkAbsentVisits := func(t testing.TB, maxCount int) {
+		if early.Status == trace.Complete && len(whole.Requests)-len(early.Requests) > maxCount {
+			t.Errorf("the complete timeline has %d visits before the import of ctl-006, and %d after it", len(early.Requests), len(whole.Requests))
+		}
+	}
+	checkAbsentVisits(t, 1)
+	testutil.ExpectFailure(t, "5.7", func(t testing.TB) { checkAbsentVisits(t, 0) })
+}

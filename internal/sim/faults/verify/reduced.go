@@ -17,14 +17,21 @@ func hasUnexpandedStep(answered trace.Trace) bool {
 	return slices.ContainsFunc(answered.Steps, func(step trace.Step) bool { return step.Unexpanded })
 }
 
+// lastTileOmissionRevision is the last solver revision whose reduced answers name only the tile of an unexpanded message.
+const lastTileOmissionRevision = 5
+
 // listOmissions returns, by host, the time of each receiver's run that answer has not followed. It begins at the message, and lasts
-// up to maxActivation, on a clock that may be skewed.
-func listOmissions(answer *trace.Answer, maxActivation int64) hostRanges {
+// up to the longest activation, on a clock that may be skewed.
+func (o *oracle) listOmissions(answer *trace.Answer) hostRanges {
+	namesOnlyTiles := slices.Contains(o.versions[:lastTileOmissionRevision], answer.ModelVersion)
 	omissions := hostRanges{}
 	for _, answered := range answer.Traces {
 		for _, step := range answered.Steps {
 			if step.Unexpanded && step.Kind != trace.KindReply {
-				run := timeline.Range{Start: int64(step.SendTime) - wire.MaxSkew, End: int64(step.SendTime) + maxActivation + wire.MaxSkew}
+				run := timeline.Range{Start: int64(step.SendTime) - wire.MaxSkew, End: int64(step.SendTime) + o.model.Parameters.MaxActivation + wire.MaxSkew}
+				if namesOnlyTiles {
+					run = timeline.TileAt(int64(step.SendTime)).Range()
+				}
 				omissions[step.ToHost] = timeline.MergeRanges(append(omissions[step.ToHost], run))
 			}
 		}
@@ -34,7 +41,7 @@ func listOmissions(answer *trace.Answer, maxActivation int64) hostRanges {
 
 // convertReduced checks that the collector was allowed to answer events with only the causes, and that answer names what it omits.
 // It removes those ranges from answer and from encoded, and returns the result of queries that ask for only the causes.
-func (c *checker) convertReduced(answer *trace.Answer, maxActivation int64, encoded []byte,
+func (c *checker) convertReduced(o *oracle, answer *trace.Answer, encoded []byte,
 	events []history.Query) ([]byte, []history.Query, error) {
 	c.report.Counts["answers reduced to their causes"] += len(events)
 	c.checkRefusals(events, "the collector followed only the causes") // which it may do only in place of a refusal
@@ -45,7 +52,7 @@ func (c *checker) convertReduced(answer *trace.Answer, maxActivation int64, enco
 	} else if err := json.Unmarshal(raw.Missing, &entries); err != nil {
 		return nil, nil, err
 	}
-	omissions, named := listOmissions(answer, maxActivation), hostRanges{}
+	omissions, named := o.listOmissions(answer), hostRanges{}
 	var kept []trace.Missing
 	var keptEntries [][]byte
 	for index, missing := range answer.Missing {
