@@ -294,3 +294,30 @@ func FuzzAddAnswers(f *testing.F) {
 		}
 	})
 }
+
+func TestTraceWithAnUnexpandedStepKeepsTheChecksOfItsReadTap(t *testing.T) {
+	newAnswer := func() *trace.Answer {
+		answer := newRightAnswer()
+		findStep(answer, "Move").Unexpanded = true
+		return answer
+	}
+	for missingTap, expected := range map[string][]string{"a": {LossNotReported}, "b": nil} { // a has the caller of Move
+		file, answer := newTruth(), newAnswer()
+		file.Traces[0].Steps[3].MissedBy = []string{missingTap}
+		findStep(answer, "Stuck").ToHost = "a"
+		answer.Traces[0].Gaps = answer.Traces[0].Gaps[1:]
+		violations := addAnswer(t, &Scorer{CauseOnly: true}, file, answer).Violations
+		if !slices.Equal(slices.Collect(maps.Keys(violations)), expected) {
+			t.Errorf("without the gap of tap %s: expected %v, got %v", missingTap, expected, violations)
+		}
+	}
+	scorer, changed := &Scorer{CauseOnly: true}, newAnswer()
+	changed.Traces[0].Confidence = 0.5
+	addAnswer(t, scorer, newTruth(), newRightAnswer())
+	if violations := addAnswer(t, scorer, newTruth(), newAnswer()).Violations; len(violations) > 0 {
+		t.Errorf("after the whole trace: expected no violation, got %v", violations)
+	}
+	if violations := addAnswer(t, scorer, newTruth(), changed).Violations; violations[TraceDiffers].Count == 0 {
+		t.Errorf("expected %s, got %v", TraceDiffers, violations)
+	}
+}

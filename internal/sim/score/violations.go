@@ -76,16 +76,25 @@ func (c *comparison) checkStatus() {
 }
 
 func (c *comparison) checkTrace(answered *answeredTrace) {
+	key := answered.ID
 	if slices.ContainsFunc(answered.Steps, func(step trace.Step) bool { return step.Unexpanded }) {
 		// An overloaded collector names them as missing.
 		if !c.CauseOnly && !slices.ContainsFunc(c.answer.Missing, func(missing trace.Missing) bool { return missing.Reason == string(stitch.NotSearched) }) {
 			c.addViolation(MalformedAnswer, "trace %s has unexpanded steps, but the query asks for whole traces", answered.ID)
 		}
-	} else if c.isComplete() {
-		if earlier, found := c.traceEncodings[answered.ID]; found && earlier != answered.encoding {
+		// The query selects the part that is shown, so only equal parts must have equal bytes.
+		for index, step := range answered.Steps {
+			if step.Label == trace.Observed {
+				key += fmt.Sprint(" ", answered.nodes[index].key, step.Unexpanded)
+			}
+		}
+		key += " in part"
+	}
+	if c.isComplete() {
+		if earlier, found := c.traceEncodings[key]; found && earlier != answered.encoding {
 			c.addViolation(TraceDiffers, "trace %s", answered.ID)
 		}
-		c.traceEncodings[answered.ID] = answered.encoding
+		c.traceEncodings[key] = answered.encoding
 	}
 	stepIndexes := map[*node]int{}
 	for index, n := range answered.nodes {
@@ -145,7 +154,7 @@ func (c *comparison) checkObservedStep(step answeredStep) {
 	if step.Kind != actual.Kind || step.Type != actual.Type || step.From != actual.From || step.To != actual.To {
 		c.addStepViolation(ObservedNotCaptured, step, fmt.Sprintf("the captured message is the %s %v", actual.Kind, actual.node))
 	}
-	if c.isComplete() && !step.lacksPeerTap() {
+	if c.isComplete() {
 		c.checkLoss(step, actual)
 	}
 }
@@ -184,9 +193,20 @@ func (s answeredStep) lacksPeerTap() bool {
 	return s.Unexpanded
 }
 
+func (s answeredStep) getCallerHost() string {
+	if s.Kind == "reply" {
+		return s.ToHost
+	}
+	return s.FromHost
+}
+
 func (c *comparison) checkLoss(step answeredStep, actual trueStep) {
 	namesStep := func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID }
-	if len(actual.MissedBy) > 0 && !slices.ContainsFunc(step.trace.Gaps, namesStep) {
+	isRevealed := len(actual.MissedBy) > 0
+	if step.lacksPeerTap() {
+		isRevealed = slices.Contains(actual.MissedBy, step.getCallerHost())
+	}
+	if isRevealed && !slices.ContainsFunc(step.trace.Gaps, namesStep) {
 		c.addStepViolation(LossNotReported, step, fmt.Sprintf("no gap names it, but %v missed it", actual.MissedBy))
 	}
 	if call := actual.node.parent; actual.Kind == "reply" && call != nil && call.label == truth.Lost &&
