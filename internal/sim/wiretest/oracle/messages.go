@@ -128,7 +128,7 @@ func (r *Review) checkDelivery(step *matchedStep) {
 	switch m := step.message; {
 	case isUncertain && m.hasCarrier(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 }) && r.isComplete():
 		r.AddViolation("delivery: "+string(m.Kind)+" that its receiver's tap holds is not_delivered", "%v", m)
-	case isUncertain || r.namesMissingRange(step.call):
+	case isUncertain || r.namesMissingRange(step.call) && !r.isHeldByReceiver(m):
 	case step.Step.Delivery == trace.UnknownDelivery && r.isComplete() && r.showsArrival(m):
 		r.AddViolation("delivery: "+string(m.Kind)+" whose arrival a tap shows is unknown", "%v", m)
 	case step.Step.Delivery == trace.NotDelivered && m.ReadTime != 0:
@@ -145,7 +145,7 @@ func (r *Review) showsArrival(m *message) bool {
 			return m.ReadTime != 0
 		}
 	}
-	return m.ReadTime != 0 && m.isCoveredBy(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 })
+	return m.ReadTime != 0 && r.isHeldByReceiver(m)
 }
 
 // checkEvidence compares the evidence and the tap gaps of step with what each tap holds.

@@ -4,9 +4,11 @@ package oracle
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/sim/wiretest/execution"
 	"kilntrace/internal/sim/wiretest/variant"
 )
@@ -125,21 +127,29 @@ func (r *Review) checkMissing(property string, ranges []trace.Missing) {
 }
 
 // isUnverifiable reports whether tap loss leaves the host of missing without a packet in common with a peer, as any skew
-// would, or whether its tap was out for a whole tile, in which it can have missed traffic with any other host.
+// would, or whether its tap was out for a whole tile, in which it can have missed traffic with any other host. The range of
+// missing must lie within a tile of that outage, or within the largest skew of the lost packets.
 func (r *Review) isUnverifiable(missing trace.Missing) bool {
 	host := execution.FindHost(missing.Host)
+	isNear := func(period execution.Period, margin int64) bool {
+		return r.captures.GetRawTime(host, period.Start)-margin <= int64(missing.Start) && int64(missing.End) <= r.captures.GetRawTime(host, period.End)+margin
+	}
 	if timeline.Reason(missing.Reason) == timeline.NotUnderstood {
 		burst := r.captures.Taps[host].Burst
-		return int64(burst.End-burst.Start) >= timeline.TileLength
+		return int64(burst.End-burst.Start) >= timeline.TileLength && isNear(burst, timeline.TileLength)
 	}
 	return timeline.Reason(missing.Reason) == timeline.ClockSkew && slices.ContainsFunc(r.truth.Plan.Hops, func(hop execution.Hop) bool {
-		var hasLoss, hasCommonPacket bool
+		var lossTimes []time.Duration
+		var hasCommonPacket bool
 		for index, held := range r.captures.Held {
 			if packet := r.truth.Packets[index]; min(packet.From, packet.To) == hop.Caller && max(packet.From, packet.To) == hop.Callee {
-				hasLoss = hasLoss || held[variant.AtSender].IsMissed || held[variant.AtReceiver].IsMissed
+				if held[variant.AtSender].IsMissed || held[variant.AtReceiver].IsMissed {
+					lossTimes = append(lossTimes, packet.SendTime)
+				}
 				hasCommonPacket = hasCommonPacket || len(held[variant.AtSender].Times) > 0 && len(held[variant.AtReceiver].Times) > 0
 			}
 		}
-		return (host == hop.Caller || host == hop.Callee) && hasLoss && !hasCommonPacket
+		return (host == hop.Caller || host == hop.Callee) && len(lossTimes) > 0 && !hasCommonPacket &&
+			isNear(execution.Period{Start: slices.Min(lossTimes), End: slices.Max(lossTimes)}, wire.MaxSkew+timeline.TileLength)
 	})
 }

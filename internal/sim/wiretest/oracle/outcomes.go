@@ -177,10 +177,29 @@ func (r *Review) listTrueOutcomes(c *call) (outcomes []string) {
 	case execution.ConnectTimeout:
 		outcomes = []string{trace.ConnectionTimeout}
 	}
-	if r.truth.endsNearDeadline(c, raceTolerance) {
-		outcomes = append(outcomes, trace.Answered, trace.Timeout, trace.Aborted, trace.ConnectionRefused, trace.ConnectionTimeout)
+	if r.truth.endsNearDeadline(c, raceTolerance) { // either the deadline or the packet that races with it
+		switch {
+		case c.request == nil:
+			outcomes = append(outcomes, trace.ConnectionRefused, trace.ConnectionTimeout)
+		case c.reply != nil && c.reply.isCoveredBy(r.truth.isDelivered):
+			outcomes = append(outcomes, trace.Timeout, trace.Answered)
+		default:
+			outcomes = append(outcomes, trace.Timeout, trace.Aborted)
+		}
 	}
 	return outcomes
+}
+
+// restsOnAbsence reports whether the outcomes in stated follow from packets of c that are absent. That excludes a call whose
+// reply its caller's tap holds.
+func (r *Review) restsOnAbsence(c *call, stated []string) bool {
+	return (c.reply == nil || !r.isHeldByReceiver(c.reply)) && slices.ContainsFunc(stated, func(outcome string) bool {
+		return slices.Contains([]string{trace.Unanswered, trace.Timeout, trace.Aborted, trace.ConnectionTimeout}, outcome)
+	})
+}
+
+func (r *Review) isHeldByReceiver(m *message) bool {
+	return m.isCoveredBy(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 })
 }
 
 func (r *Review) checkOutcome(step *matchedStep) {
@@ -189,10 +208,14 @@ func (r *Review) checkOutcome(step *matchedStep) {
 		r.AmbiguousCount++
 		r.checkAmbiguity(step, stated)
 	}
-	if !r.isComplete() && step.Step.Outcome == "" && len(stated) == 1 || r.namesMissingRange(step.call) {
+	if !r.isComplete() && step.Step.Outcome == "" && len(stated) == 1 {
 		return // a partial answer may leave the outcome open
 	}
-	if mayBeDelivered(step.Step) && step.call.reply != nil && !step.call.reply.hasCarrier(r.isCaptured) {
+	restsOnAbsence := r.restsOnAbsence(step.call, stated)
+	if restsOnAbsence && r.namesMissingRange(step.call) {
+		return
+	}
+	if restsOnAbsence && mayBeDelivered(step.Step) && step.call.reply != nil && !step.call.reply.hasCarrier(r.isCaptured) {
 		return // the outcome rests on the delivery, which is stated as uncertain
 	}
 	if !slices.ContainsFunc(r.listTrueOutcomes(step.call), func(outcome string) bool { return slices.Contains(stated, outcome) }) {
@@ -205,7 +228,7 @@ func (r *Review) describeReply(c *call) string {
 	switch m := c.reply; {
 	case m == nil || len(m.carriers) == 0:
 		return "no reply was sent"
-	case m.isCoveredBy(func(packet int) bool { return len(r.captures.Held[packet][variant.AtReceiver].Times) > 0 }):
+	case r.isHeldByReceiver(m):
 		return "the caller's tap has the reply"
 	case m.isCoveredBy(r.isCaptured):
 		return "only the callee's tap has the reply"
