@@ -51,6 +51,7 @@ func TestOvertakenDatagramWithAWideSequenceIsOneStepOrNamed(t *testing.T) {
 		if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
 			t.Errorf("after %s the answer is %q, expected a partial one that names the delay", delay, DescribeAnswer(answer))
 		}
+		checkAnswer(t, answer, "partial not_understood; Alarm 20 unknown capture_loss@app-2; Alarm 20") // the bound of the known issue
 		testutil.ExpectFailure(t, "overtaken-packet", func(t testing.TB) { checkAnswer(t, answer, "complete; Alarm 20") })
 	}
 }

@@ -130,5 +130,7 @@ func TestLateCopyOfAnUnacknowledgedRecoveredSegmentIsOneMessageOrNamed(t *testin
 	if answer.Status != trace.Partial || !strings.Contains(answer.Missing[0].Detail, "delayed") {
 		t.Errorf("the answer is %q, expected a partial one that names the delay", DescribeAnswer(answer))
 	}
+	// The bound of the known issue.
+	checkAnswer(t, answer, "partial not_understood; GetTrain 999 unanswered capture_loss@app-1 (Ok); GetTrain 999 unknown")
 	testutil.ExpectFailure(t, "overtaken-packet", func(t testing.TB) { checkAnswer(t, answer, "complete; GetTrain 999 capture_loss@app-1 (Ok)") })
 }
