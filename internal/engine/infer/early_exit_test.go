@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/input/inputtest"
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/learn"
@@ -219,25 +218,30 @@ func TestLastCallUnderASpentDeadlineTimesOut(t *testing.T) {
 
 func TestReplyThatLeavesAStatedCallOpen(t *testing.T) {
 	const options = "timeout_ms: 300, cases: [{when: timeout, steps: [{reply: Refused}, {return: true}]}, {when: Blocked, steps: [{reply: Refused}, {return: true}]}]"
-	second := gatewayCall{point + 1, 400, 9000, moved}
+	const fanout = "[{call: {to: Point, message: Move, fanout: all, " + options + "}}, {reply: Granted}]"
+	const calls = "{call: {to: Lock, message: Check, " + options + "}}, {call: {to: Point, message: Move, " + options + "}}, "
+	const sequence, failingSequence = "[" + calls + "{reply: Granted}]", "[" + calls + "{choice: [[{reply: Granted}], [{reply: Refused}]]}]"
+	first, second := gatewayCall{point, 200, 8000, moved}, gatewayCall{point + 1, 400, 9000, moved}
+	lockFree, pointMoves := gatewayCall{lock, 200, 4000, free}, gatewayCall{point, 4300, 80_000, moved}
+	usualFanout, usual := newGatewayRequest(granted, 9300, first, second), newGatewayRequest(granted, 80_300, lockFree, pointMoves)
+	ownFailures := []gatewayRequest{newGatewayRequest(refused, 80_300, lockFree, pointMoves)}
+	spent := newGatewayRequest(refused, 200_400, gatewayCall{lock, 200, 170_000, free}, gatewayCall{to: point, start: 170_300})
+	hung := newGatewayRequest(refused, 200_400, lockFree, gatewayCall{to: point, start: 4300})
 	for name, test := range map[string]struct {
 		structure       string
 		usual, captured gatewayRequest
+		failures        []gatewayRequest
 	}{
-		"the first failure of a fanout": {
-			"[{call: {to: Point, message: Move, fanout: all, " + options + "}}, {reply: Granted}]",
-			newGatewayRequest(granted, 9300, gatewayCall{point, 200, 8000, moved}, second),
-			newGatewayRequest(refused, 2300, gatewayCall{point, 200, 2000, blocked}, second),
-		},
-		"a deadline other than the stated timeout": {
-			"[{call: {to: Lock, message: Check, " + options + "}}, {call: {to: Point, message: Move, " + options + "}}, {reply: Granted}]",
-			newGatewayRequest(granted, 80_300, gatewayCall{lock, 200, 4000, free}, gatewayCall{point, 4300, 80_000, moved}),
-			newGatewayRequest(refused, 200_400, gatewayCall{lock, 200, 170_000, free}, gatewayCall{to: point, start: 170_300}),
-		},
+		"the first failure of a fanout":            {fanout, usualFanout, newGatewayRequest(refused, 2300, gatewayCall{point, 200, 2000, blocked}, second), nil},
+		"a deadline within a fanout":               {fanout, usualFanout, newGatewayRequest(refused, 200_400, gatewayCall{to: point, start: 200}, second), nil},
+		"a deadline other than the stated timeout": {sequence, usual, spent, nil},
+		"a hung callee":                            {sequence, usual, hung, nil},
+		"a late reply":                             {sequence, usual, newGatewayRequest(refused, 200_400, lockFree, gatewayCall{point, 4300, 250_000, moved}), nil},
+		"a spent deadline beside own failures":     {failingSequence, usual, spent, ownFailures},
+		"a hung callee beside own failures":        {failingSequence, usual, hung, ownFailures},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := learnGateway(t, test.structure, test.usual, nil)
-			testutil.ExpectFailure(t, "unawaited-calls", func(t testing.TB) { h.expectGatewayCause(t, test.captured, point, 0.4) })
+			learnGateway(t, test.structure, test.usual, test.failures).expectGatewayCause(t, test.captured, point, 0.4)
 		})
 	}
 }

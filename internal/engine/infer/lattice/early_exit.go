@@ -8,9 +8,10 @@ import (
 
 // A handler can fail at the first failure of a fanout, and leave its other calls open. Only a run whose captured reply is a failure has these paths.
 
-// mayLeaveCallsOpen reports whether call is a fanout that the run need not await. A structure states that it does.
+// mayLeaveCallsOpen reports whether call is a fanout that the run need not await. A structure states that it does, so only the last
+// search of a run without a plausible path doubts that.
 func (b *Builder) mayLeaveCallsOpen(call *program.Instruction) bool {
-	return call.FanoutAll && call.IsMined && b.hasFailureReply()
+	return call.FanoutAll && (call.IsMined || b.Beam.AssumesWaits) && b.hasFailureReply()
 }
 
 // exitPolicy says which states decide at a choice with program.Instruction.IsAssumedExit. The others pass it at no cost.

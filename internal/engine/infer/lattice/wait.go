@@ -44,7 +44,8 @@ func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event
 	}
 	if wait := b.deadline - b.reorder - call.Time; instruction.Timeout == 0 || wait < instruction.Timeout {
 		return isSearched && (call.IsConnectionAttempt() || wait > instruction.CalleeDuration) ||
-			(isSearched || instruction.Timeout > 0) && wait > 0 && b.estimateSpentDeadline(instruction, call.Time) > 0
+			(isSearched || instruction.Timeout > 0) && wait > 0 && b.estimateSpentDeadline(instruction, call.Time) > 0 ||
+			(b.Beam.AssumesWaits || call.Partner == assign.None) && wait > 0 && b.estimateUnstatedDeadline(instruction) > 0
 	}
 	return false
 }
@@ -57,6 +58,16 @@ func (b *Builder) estimateSpentDeadline(call *program.Instruction, sendTime dela
 	}
 	trigger := &b.Window.Events[b.trigger]
 	return b.Window.Host.Programs[trigger.Handler].EstimateDeadline(call, sendTime-trigger.Time, b.Window.Events[b.reply].Time-trigger.Time)
+}
+
+// estimateUnstatedDeadline is estimateSpentDeadline for a deadline that is shorter than the stated timeout of call. It is tried only for a run
+// without a plausible path, whose other explanation is a reply that no tap shows.
+func (b *Builder) estimateUnstatedDeadline(call *program.Instruction) float64 {
+	if !b.Beam.Exhaustive || !b.hasFailureReply() || b.trigger == assign.None || b.Window.Events[b.trigger].Handler < 0 {
+		return 0
+	}
+	trigger := &b.Window.Events[b.trigger]
+	return b.Window.Host.Programs[trigger.Handler].EstimateUnstatedDeadline(call, b.Window.Events[b.reply].Time-trigger.Time)
 }
 
 // assumeTimeout ends call by a timeout that the model lacks, at any time before its reply and that of the run.
@@ -83,7 +94,7 @@ func (b *Builder) expireWithin(s *state, call *program.Instruction, outcome *pro
 	if !s.hasAssumedTimeout { // concurrent calls and retries usually have one timeout
 		probability := call.EstimateExpiry(end - start)
 		if s.bounded && end == b.findWaitLimit(&s.registers) {
-			probability = max(probability, b.estimateSpentDeadline(call, start))
+			probability = max(probability, b.estimateSpentDeadline(call, start), b.estimateUnstatedDeadline(call))
 		}
 		s.addScore(logspace.Log(probability))
 		if s.bounded && !b.hasFailureReply() {

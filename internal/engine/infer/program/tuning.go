@@ -49,6 +49,8 @@ const (
 	// 1/deadlineToleranceDivisor of it.
 	sharedDeadlineProbability = 0.25
 	deadlineToleranceDivisor  = 32
+	// unstatedDeadlineProbability is the probability that a request has a deadline which is shorter than the stated timeouts of its calls.
+	unstatedDeadlineProbability = 1.0 / 32
 	// misattributedTimeoutProbability is the probability that a call expires before the timeout that production has revealed for it.
 	misattributedTimeoutProbability = 1.0 / 32
 	// A call is overdue after overdueFactor times its usual duration, plus minTimeout.

@@ -63,6 +63,15 @@ func (h *Handler) EstimateDeadline(call *Instruction, spent, elapsed delay.Ticks
 	return 0
 }
 
+// EstimateUnstatedDeadline returns the probability that a request of h, which failed after elapsed, has a deadline that ends call before its
+// stated timeout. Usual requests would have shown a deadline within their duration.
+func (h *Handler) EstimateUnstatedDeadline(call *Instruction, elapsed delay.Ticks) float64 {
+	if call.Timeout == 0 || call.IsTimeoutRevealed || elapsed <= max(h.Duration, minTimeout) {
+		return 0
+	}
+	return unstatedDeadlineProbability
+}
+
 // AwaitsOnly reports whether h has a call of callType, and waits for no other call at the same time.
 func (h *Handler) AwaitsOnly(callType wire.TypeIndex) bool {
 	return slices.ContainsFunc(h.Messages, func(call *Instruction) bool {
