@@ -4,9 +4,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
 )
@@ -104,5 +106,64 @@ func TestCallerOfAKilledHiddenCalleeIsNoConfidentCause(t *testing.T) {
 				check(t)
 			}
 		})
+	}
+}
+
+// newReportingHost returns a host whose front checks the lock after each request or firing of its timer, and sends a failure event if that times out.
+// It also sends one for 2% of them by itself. interval is that of the timer, in microseconds.
+func newReportingHost(t *testing.T, isTimer bool, interval int64) *cachingHost {
+	source := newTestModel(50 * time.Millisecond)
+	source.Types[request].Kind, source.Types[gossip].Failure = wire.KindEvent, true
+	rule := &source.Rules[0]
+	if isTimer {
+		source.Types = append(source.Types, wire.Type{Name: "timer:tick", Kind: wire.KindTimer})
+		rule.Trigger, rule.TriggerFields, rule.Period = "timer:tick", nil, programtest.NewHistogram(time.Duration(interval)*time.Microsecond)
+	}
+	report := func(name string, count int) []model.Step {
+		return []model.Step{
+			{Operation: model.Send, Name: name, Message: "Gossip", To: "Point", Count: count, Delay: programtest.NewHistogram(200 * time.Microsecond)},
+			{Operation: model.Return},
+		}
+	}
+	check := rule.Steps[0]
+	check.Count, check.Timeout = 980, rule.Steps[1].Timeout
+	check.Outcomes = []model.Outcome{{Reply: "Free", Count: 980}, {Reply: model.TimeoutOutcome}}
+	check.Cases = []model.Case{{When: model.TimeoutOutcome, Steps: report("AfterTimeout", 0)}}
+	exit := model.Step{Operation: model.Choice, Branches: [][]model.Step{{}, report("Own", 20)}, Decisions: []model.Decision{newDecision(false, "", 20, 1000)}}
+	rule.Count, rule.Steps, source.Rules[1].Steps = 1000, []model.Step{exit, check}, source.Rules[1].Steps[0].Branches[0]
+	solver, err := NewSolver(source)
+	testutil.NoError(t, err)
+	return &cachingHost{&testHost{solver: solver}, map[timeline.Tile]*Solution{}}
+}
+
+func TestKilledHiddenCalleeIsACandidateOfAFailureEvent(t *testing.T) {
+	const onset, evidenceCount = 60, 5
+	for _, isTimer := range []bool{false, true} {
+		for _, interval := range []int64{20_000, 600_000} {
+			for _, isKilled := range []bool{false, true} {
+				h := newReportingHost(t, isTimer, interval)
+				var failures []*wire.Event
+				for index := range int64(100) {
+					if !isTimer {
+						h.addEvent(index*interval, request, nil, 7)
+					}
+					if isKilled && index >= onset || index%25 == 0 {
+						if failure := h.addEvent(index*interval+350, gossip, nil); !isKilled || index >= onset+evidenceCount {
+							failures = append(failures, failure)
+						}
+					}
+				}
+				for _, failure := range failures {
+					run, origin := h.findOrigin(t, failure)
+					step := &run.Steps[run.findStep(failure)]
+					hasAbort := origin.Aborted || slices.ContainsFunc(step.AlternativeOrigins, func(other Origin) bool { return other.Aborted && other.To == lock })
+					if hasAbort != isKilled || step.CauseConfidence < 0.99 != isKilled {
+						t.Errorf("with isTimer %v, the interval %d and isKilled %v, failure %d has the run %q at the confidence %v",
+							isTimer, interval, isKilled, failure.ID.Sequence, h.formatRun(run), step.CauseConfidence)
+						break
+					}
+				}
+			}
+		}
 	}
 }

@@ -3,18 +3,18 @@ package infer
 import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/lattice"
-	"kilntrace/internal/model/wire"
+	"kilntrace/internal/engine/infer/logspace"
 )
 
-// The neighboring requests of a failed one show whether a callee is down (lattice/downtime.go). At a low rate of requests the visible
-// tiles hold too few. The search for earlier ones ends at the first success, so an ordinary failure depends on no distant time.
+// The neighboring runs of a failed one show whether a callee is down (lattice/downtime.go). If few of them reach that callee, the visible
+// tiles hold too few. Earlier tiles are added only if the failures have risen beyond chance, so an ordinary failure depends on no distant time.
 
-// addEarlierFailures adds the tiles of the failures that directly precede each series of failures with which window begins.
+// addEarlierFailures adds the tiles since the failures of each handler that fails in the contested range began to rise.
 func (s *scope) addEarlierFailures(window *lattice.Window) error {
-	for _, trigger := range window.ListLeadingFailures(s.contested) {
-		first, count, err := s.scanEarlierFailures(window.Events[trigger].Source)
-		if err == nil && count >= minEarlierFailures {
-			err = s.readTilesSince(first, maxTiles)
+	for _, tally := range window.ListFailureTallies(s.visible.Start, s.contested) {
+		start, err := s.findRiseOfFailures(tally)
+		if err == nil {
+			err = s.readTilesSince(start, maxTiles)
 		}
 		if err != nil {
 			return err
@@ -23,30 +23,26 @@ func (s *scope) addEarlierFailures(window *lattice.Window) error {
 	return nil
 }
 
-// scanEarlierFailures returns the time and the number of the consecutive requests like trigger that fail before the visible range. It
-// searches about minTimeoutScans events within maxTimeoutLookback, and ends where the capture does.
-func (s *scope) scanEarlierFailures(trigger *wire.Event) (first int64, count int, err error) {
-	var replies replyIndex
-	budget := minTimeoutScans
-	for tile := timeline.TileAt(s.visible.Start); tile >= timeline.TileAt(s.core.Start-maxTimeoutLookback) && budget > 0; tile-- {
+// findRiseOfFailures returns the start of the earlier tile from which a downtime fits the failures of tally best, or else the start of the
+// visible range. It searches about minTimeoutScans events within maxTimeoutLookback, and ends where the capture does.
+func (s *scope) findRiseOfFailures(tally lattice.FailureTally) (start int64, err error) {
+	start, bestScore, budget := s.visible.Start, logspace.Impossible, minTimeoutScans
+	for tile := timeline.TileAt(s.visible.Start) - 1; tile >= timeline.TileAt(s.core.Start-maxTimeoutLookback) && budget > 0; tile-- {
+		score := tally.ScoreRise()
+		if bestScore = max(bestScore, score); score < refutedRiseScore || score > certainRiseScore {
+			break
+		}
 		observation, err := s.observations.ReadObservation(tile, true)
 		if err != nil {
-			return 0, 0, err
+			return 0, err
 		}
-		for index := len(observation.Events) - 1; index >= 0; index-- {
-			event := &observation.Events[index]
-			if event.Outbound && event.Call != nil {
-				replies.addReply(event)
-			} else if event.Time < s.visible.Start && !event.Outbound && event.Type == trigger.Type && event.To == trigger.To {
-				if reply := replies.findReply(event); reply == nil || !reply.Failure || count == maxEarlierFailures {
-					return first, count, nil
-				}
-				first, count = event.Time, count+1
-			}
+		tally.AddTile(observation.Events)
+		if score = tally.ScoreRise(); score > max(bestScore, minRiseScore) {
+			start = tile.Range().Start
 		}
 		if budget -= len(observation.Events); len(observation.TapMissing) > 0 {
 			break
 		}
 	}
-	return first, count, nil
+	return start, nil
 }

@@ -40,8 +40,11 @@ const (
 	maxTimeoutLookback = int64(8 * time.Second)
 	// minTimeoutScans is the number of events that this search reads in any case, so that a quiet host yields samples too.
 	minTimeoutScans = 2000
-	// A series of failed requests before the visible range is added to the window from minEarlierFailures, and up to maxEarlierFailures.
-	minEarlierFailures, maxEarlierFailures = 2, 8
+	// The search for earlier failures continues while their log likelihood ratio under a downtime lies from refutedRiseScore to certainRiseScore.
+	// Their tiles are added to the window from minRiseScore, which chance reaches for fewer than 1 in 1,000 ordinary failures.
+	refutedRiseScore = -3 * logspace.Bit
+	minRiseScore     = 10 * logspace.Bit
+	certainRiseScore = 40 * logspace.Bit
 	// maxNeighborRadius bounds the distance of the waits that show how often a common wait occurs by chance.
 	maxNeighborRadius = int64(100 * time.Millisecond)
 	// timeoutResolution is the number of steps in which a revealed timeout is stated, at least.

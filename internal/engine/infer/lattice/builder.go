@@ -210,7 +210,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 		b.deadline = reply.Time + 2*reply.Uncertainty + b.reorder
 		b.showsFailure = b.showsFailure || reply.IsFailure || reply.Origin == wire.Lost
 	}
-	b.findNeighbors()
+	b.findNeighbors(root)
 	b.mayFail = b.showsFailure || b.Window.MayBeBlocked(root.Programs[0])
 	if event.IsOutbound || event.Kind == wire.UnknownKind || event.DeliveryUnknown {
 		b.addStateEdge(&state{}, assign.EndNode, assign.None, noLabel)

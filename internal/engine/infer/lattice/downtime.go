@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
@@ -14,10 +13,30 @@ import (
 // A process that is down aborts every call, whatever the profile shows. One failed run seldom tells that from a fault of the caller. The
 // neighboring requests of its handler do: while a callee is down, they fail alike as often as they reach it.
 
-// neighborhood holds the outcomes of the requests before and after a failed one, the nearest first. true is an unexplained failure of the same type, and
-// false a success.
+// outcomeSeries holds the outcomes of the runs on one side of a failed one, the nearest first. Each is a success or an unexplained failure.
+type outcomeSeries struct {
+	// gaps holds the number of successes before each failure, and successCount those after the last one.
+	gaps                       []int32
+	successCount, outcomeCount int32
+}
+
+func (s *outcomeSeries) addOutcome(hasFailed bool) {
+	if s.outcomeCount++; hasFailed {
+		s.gaps, s.successCount = append(s.gaps, s.successCount), 0
+	} else {
+		s.successCount++
+	}
+}
+
+func (s *outcomeSeries) isFull() bool {
+	return len(s.gaps) == maxNeighborFailures || s.outcomeCount == maxNeighbors
+}
+
+// neighborhood holds the outcomes of the runs of one handler before and after a failed one.
 type neighborhood struct {
-	sides [2][]bool
+	sides [2]outcomeSeries
+	// isFromEvents: the run has no failure reply (failure_events.go).
+	isFromEvents bool
 	// profiledShare is the share of such failures among the requests while nothing is down, and failureShare that in a burst of ordinary faults.
 	profiledShare, failureShare float64
 	// hasFaultCode: the failure has the code of a profiled fault.
@@ -72,33 +91,18 @@ func (w *Window) isPrompt(trigger int32, handler *program.Program) bool {
 	return wait-handler.Duration <= handler.Duration/2+minPause/2
 }
 
-// ListLeadingFailures returns, for each handler with a hidden call, a request that fails in span, if it and all earlier ones of w fail
-// promptly without the code of a profiled fault. It needs no Finish.
-func (w *Window) ListLeadingFailures(span timeline.Range) (triggers []int32) {
-	if w.faults.observed == 0 {
-		return nil
-	}
-	start, end := w.FindRange(span)
-	isDecided := make([]bool, len(w.Host.Programs))
-	for index := range end {
-		trigger := &w.Events[index]
-		if trigger.Handler < 0 || trigger.Partner == assign.None || isDecided[trigger.Handler] {
-			continue
-		}
-		reply, handler := &w.Events[trigger.Partner], w.Host.Programs[trigger.Handler]
-		if !reply.IsFailure || reply.Type < 0 || !handler.HasHiddenCall() || !w.isPrompt(index, handler) || w.Library.HasFaultCode(reply.Source) {
-			isDecided[trigger.Handler] = true
-		} else if trigger.Partner >= start {
-			triggers, isDecided[trigger.Handler] = append(triggers, index), true
-		}
-	}
-	return triggers
+// getProfiledFailureShare returns the share of the requests of handler that are taken to fail while nothing is down.
+func (w *Window) getProfiledFailureShare(handler *program.Program) float64 {
+	return max(float64(w.Library.FailureShares[handler.Trigger]), minProfiledFailureShare)
 }
 
-// findNeighbors fills b.neighbors for the current run.
-func (b *Builder) findNeighbors() {
+// findNeighbors fills b.neighbors for the run of root.
+func (b *Builder) findNeighbors(root Root) {
 	n, events := &b.neighbors, b.Window.Events
-	n.sides[0], n.sides[1] = n.sides[0][:0], n.sides[1][:0]
+	*n = neighborhood{sides: [...]outcomeSeries{{gaps: n.sides[0].gaps[:0]}, {gaps: n.sides[1].gaps[:0]}}}
+	if b.failureType < 0 && b.showsFailure && len(root.Programs) == 1 {
+		b.findEventNeighbors(root.Programs[0], events[root.Event].Time)
+	}
 	if b.failureType < 0 || b.Window.FaultScore == 0 || events[b.trigger].Handler < 0 {
 		return
 	}
@@ -108,14 +112,14 @@ func (b *Builder) findNeighbors() {
 		return
 	}
 	n.hasFaultCode = b.Window.Library.HasFaultCode(events[b.reply].Source)
-	n.profiledShare = max(float64(b.Window.Library.FailureShares[trigger.Type]), minProfiledFailureShare)
+	n.profiledShare = b.Window.getProfiledFailureShare(handler)
 	n.failureShare = max(n.profiledShare, minBurstFailureShare)
 	for side, direction := range [...]int32{-1, 1} {
 		index := b.trigger + direction
-		for count := 0; count < maxNeighborScan && index >= 0 && int(index) < len(events) && len(n.sides[side]) < maxNeighbors; count++ {
+		for count := 0; count < maxNeighborScan && index >= 0 && int(index) < len(events) && !n.sides[side].isFull(); count++ {
 			if other := &events[index]; other.Handler == trigger.Handler && other.Partner != assign.None {
 				if reply := &events[other.Partner]; reply.IsSuccess || reply.IsFailure && reply.Type == b.failureType && b.Window.isUnexplainedFailure(index, handler) {
-					n.sides[side] = append(n.sides[side], reply.IsFailure)
+					n.sides[side].addOutcome(reply.IsFailure)
 				}
 			}
 			index += direction
@@ -141,7 +145,9 @@ func (n *neighborhood) scoreDowntime(reachShare float64) logspace.Score {
 // ordinary faults does, and is then a rival of that burst.
 func (n *neighborhood) scoreHiddenDowntime(reachShare float64) logspace.Score {
 	score := n.scoreDowntime(reachShare)
-	if n.isEmpty() || !n.burstOdds.IsPossible() {
+	if n.isFromEvents { // no path raises the caller's own failure events, which fit equally well
+		return min(score, logspace.Log(n.profiledShare/min(reachShare, 1))+burstRivalScore)
+	} else if n.isEmpty() || !n.burstOdds.IsPossible() {
 		return score
 	}
 	odds := n.computeOdds(reachShare, n.profiledShare)
@@ -159,7 +165,7 @@ func (n *neighborhood) scoreLastingFault(reachShare float64) logspace.Score {
 	return n.normalizeOdds(n.computeFaultOdds(reachShare))
 }
 
-func (n *neighborhood) isEmpty() bool { return len(n.sides[0])+len(n.sides[1]) == 0 }
+func (n *neighborhood) isEmpty() bool { return n.sides[0].outcomeCount+n.sides[1].outcomeCount == 0 }
 
 // computeFaultOdds returns the greatest computeOdds over the shares of its calls that a component with reachShare can fail.
 func (n *neighborhood) computeFaultOdds(reachShare float64) logspace.Score {
@@ -173,23 +179,24 @@ func (n *neighborhood) computeFaultOdds(reachShare float64) logspace.Score {
 // computeOdds returns the log odds that the current run has met a fault which fails faultShare of the requests while it lasts.
 // usualShare of them fail without it.
 func (n *neighborhood) computeOdds(faultShare, usualShare float64) logspace.Score {
-	faultShare = min(faultShare, maxReachShare)
-	failureScore := logspace.Log(1 + float64(faultShare*(1-usualShare))/usualShare)
-	successScore := logspace.Log(1 - faultShare)
+	failureScore, successScore := scoreOutcomes(faultShare, usualShare)
 	odds := downtimeScore
-	for _, outcomes := range n.sides {
+	for side := range n.sides {
 		// The fault ends before one of the outcomes, or covers them all.
-		total, best := logspace.Score(0), logspace.Impossible
-		for _, hasFailed := range outcomes {
-			if best = max(best, total+downtimeEndScore); hasFailed {
-				total += failureScore
-			} else {
-				total += successScore
-			}
+		total, best := logspace.Score(0), downtimeEndScore
+		for _, gap := range n.sides[side].gaps {
+			total += logspace.Score(gap)*successScore + failureScore
+			best = max(best, total+downtimeEndScore)
 		}
-		odds += max(best, total)
+		odds += max(best, total+logspace.Score(n.sides[side].successCount)*successScore)
 	}
 	return odds
+}
+
+// scoreOutcomes returns the log likelihood ratios of a failure and of a success, for the shares of computeOdds.
+func scoreOutcomes(faultShare, usualShare float64) (failureScore, successScore logspace.Score) {
+	faultShare = min(faultShare, maxReachShare)
+	return logspace.Log(1 + float64(faultShare*(1-usualShare))/usualShare), logspace.Log(1 - faultShare)
 }
 
 // normalizeOdds turns a result of computeOdds into a log probability. A fault of the root's handler competes with every other one, so

@@ -31,11 +31,13 @@ func (b *Builder) hasJustReceivedFailure(s *state) bool {
 // followsReceivedFailure reports whether the run's reply is a failure that directly follows a received one. Without that sign, an exit
 // that the profile lacks would fit any failure after a wait.
 func (b *Builder) followsReceivedFailure() bool {
-	if !b.hasFailureReply() {
-		return false
-	}
-	events := b.Window.Events
-	for index := b.reply - 1; index >= 0 && events[index].Time > events[b.reply].Time-maxReorder; index-- {
+	return b.hasFailureReply() && b.Window.followsReceivedFailure(b.reply)
+}
+
+// followsReceivedFailure reports whether the event sent directly follows a received failure reply.
+func (w *Window) followsReceivedFailure(sent int32) bool {
+	events := w.Events
+	for index := sent - 1; index >= 0 && events[index].Time > events[sent].Time-maxReorder; index-- {
 		if event := &events[index]; !event.IsOutbound && event.Kind == wire.KindReply && (event.IsFailure || event.IsConnectionFailure()) {
 			return true
 		}

@@ -16,9 +16,11 @@ const (
 	maxUnknownJoinScan = 16
 	// maxJoinCandidates bounds the calls that one state can join.
 	maxJoinCandidates = 4
-	// maxNeighbors bounds the requests on each side of a failed one that can show a downtime, and maxNeighborScan the events among which they are sought.
-	maxNeighbors    = 32
-	maxNeighborScan = 1024
+	// maxNeighbors bounds the runs on each side of a failed one that can show a downtime, maxNeighborFailures the failures among them, and
+	// maxNeighborScan the events among which they are sought.
+	maxNeighbors        = 512
+	maxNeighborFailures = 32
+	maxNeighborScan     = 2048
 	// minDowntimeScore is the log probability below which a downtime is not searched.
 	minDowntimeScore = -12 * logspace.Bit
 	// maxScan bounds the events that one state examines at one instruction.
@@ -183,6 +185,8 @@ const (
 	// Timeout/lateReplyDivisor. The width divisors give the distances at which that has the probability 1/4.
 	earlyReplyDivisor, lateReplyDivisor = 4, 2
 	earlyWidthDivisor, lateWidthDivisor = 256, 32
+	// The interval between the messages of two firings of a timer differs from its period by at most 1/timerToleranceDivisor.
+	timerToleranceDivisor = 8
 	// minPause is the shortest silence that is classified as a stopped process. Shorter ones count as queueing.
 	minPause = 20 * delay.Millisecond
 	// minBacklog and backlogPerMessage give the time in which a process catches up.

@@ -54,11 +54,12 @@ type Window struct {
 	WriteEstimates map[wire.Ref]*WriteEstimate
 
 	streams                           []stream
-	usedStreams                       program.StreamSet // those with an event from the focus on
-	blockedStreams                    program.StreamSet // those with a blockedRoute
-	failureStreams                    []int             // that hold a failure message
-	failedCalls                       []failedCall      // see indexFailedCalls
-	activities                        []activity        // by activityKey.getIndex
+	usedStreams                       program.StreamSet                 // those with an event from the focus on
+	blockedStreams                    program.StreamSet                 // those with a blockedRoute
+	failureStreams                    []int                             // that hold a failure message
+	failedCalls                       []failedCall                      // see indexFailedCalls
+	runOutcomes                       map[*program.Program][]runOutcome // see indexFailureEvents
+	activities                        []activity                        // by activityKey.getIndex
 	iterations                        map[iterationKey]delay.Ticks
 	faults                            faultCounts
 	FaultScore                        logspace.Score // the log factor by which faults are more frequent than in the profile
@@ -275,6 +276,7 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 		w.indexBacklog(target)
 		w.groupBursts(target, w.Host.Senders[index])
 	}
+	w.indexFailureEvents()
 }
 
 // MayHaveSent reports whether a run of handler in the focus can have sent a message of the window, or can have been paused.

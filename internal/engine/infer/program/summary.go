@@ -18,6 +18,10 @@ type Summary struct {
 	SendsLate bool
 	// Streams holds those on which it can send.
 	Streams StreamSet
+	// HiddenShares holds the distinct shares of the profiled runs that reach one hidden callee, other than negligible ones.
+	HiddenShares []float64
+	// FailureSendShare is the mean number of failures, other than replies, that a profiled run would send on the wire.
+	FailureSendShare float64
 	// sendRate is the mean number of calls and events that a profiled run would send on the wire.
 	sendRate    float64
 	canBeSilent bool
@@ -102,13 +106,16 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	targets := &program.Targets[instruction.Index]
 	if targets.Stream >= 0 {
 		addSends(targets.Stream, 1, 1)
-		summary.sendRate += instruction.Share
+		if summary.sendRate += instruction.Share; instruction.Failure {
+			summary.FailureSendShare += instruction.Share
+		}
 		after.silent = false
 		at.silent = at.silent && !instruction.FanoutAll
 	}
 	for index, receiver := range targets.Hidden {
 		hidden := a.summarizeProgram(receiver)
 		summary.sendRate += float64(instruction.Share * hidden.sendRate)
+		summary.addHiddenShares(instruction, targets, hidden)
 		summary.hasSlowHiddenStep = summary.hasSlowHiddenStep || hidden.hasSlowHiddenStep
 		for stream, count := range hidden.Sends {
 			addSends(stream, count, hidden.StartDelay[stream])
@@ -116,6 +123,27 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 		after.silent = index > 0 && after.silent || at.silent && hidden.canBeSilent
 	}
 	return after
+}
+
+// addHiddenShares adds the shares of hidden, the summary of one receiver of message.
+func (s *Summary) addHiddenShares(message *Instruction, targets *Targets, hidden *Summary) {
+	reachShare := min(message.Share, 1)
+	if !message.FanoutAll {
+		reachShare /= float64(len(targets.Remote) + len(targets.Hidden))
+	}
+	s.FailureSendShare += float64(reachShare * hidden.FailureSendShare)
+	addShare := func(share float64) {
+		isSimilar := func(other float64) bool { return max(other, share) < similarShareFactor*min(other, share) }
+		if share >= minHiddenShare && !slices.ContainsFunc(s.HiddenShares, isSimilar) {
+			s.HiddenShares = append(s.HiddenShares, share)
+		}
+	}
+	if message.Operation == Call {
+		addShare(reachShare)
+	}
+	for _, share := range hidden.HiddenShares {
+		addShare(float64(reachShare * share))
+	}
 }
 
 // boundSilence returns the typical time from the trigger to the first wire message of the program's component, or

@@ -17,6 +17,9 @@ const (
 	// unusualLoopScore does so at first; a message that stays unexplained then starts a wider search.
 	negligibleLoopScore = -13 * logspace.Bit
 	unusualLoopScore    = -7 * logspace.Bit
+	// minHiddenShare is the least of Summary.HiddenShares, and any two differ by at least similarShareFactor.
+	minHiddenShare     = 0.01
+	similarShareFactor = 1.25
 	// maxCachedVariants bounds the variants that a library keeps linked.
 	maxCachedVariants = 1024
 )

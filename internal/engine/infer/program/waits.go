@@ -81,14 +81,6 @@ func (h *Handler) AwaitsOnly(callType wire.TypeIndex) bool {
 	})
 }
 
-// HasHiddenCall reports whether a call of p always goes to a component of its own host.
-func (p *Program) HasHiddenCall() bool {
-	return slices.ContainsFunc(p.Messages, func(call *Instruction) bool {
-		targets := &p.Targets[call.Index]
-		return call.Operation == Call && len(targets.Hidden) > 0 && (len(targets.Remote) == 0 || call.FanoutAll)
-	})
-}
-
 // canReach reports whether an activation of p can be one of target, or start one by hidden calls.
 func (p *Program) canReach(target *Program, visited map[*Program]bool) bool {
 	if p == target || visited[p] {
