@@ -48,7 +48,7 @@ Tuned on those recordings, and on seeds 101 to 103 of the accuracy gate.
 
 **Cost.** Mined rules with parallel calls have more steps, so their later steps get other numbers. A model with a tolerated parallel failure has two new keys, which earlier releases refuse.
 
-**Left.** A fanout in a structure is always awaited, and so are the hidden members of any fanout. An exit within a loop in a branch is left to the repair of the rule.
+**Left.** The hidden members of a fanout are always awaited. For a fanout in a structure, see [bug-unawaited-calls.md](bug-unawaited-calls.md). An exit within a loop in a branch is left to the repair of the rule.
 
 **Narrowed later.** A fanout has no early exit after a timeout, and an exit that no profiled request took is tried only directly after a received failure.
 On five random outages from spans (seeds 102051, 102053, 102059, 102061, 102063, now tuning seeds), right causes were 307 before the early exits and spent deadlines, 277 with them, and 284 now.

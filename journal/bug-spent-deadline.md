@@ -28,9 +28,8 @@ The caller's close would be direct evidence, but the solver's events lack it, an
 
 **Test.** `TestLastCallUnderASpentDeadlineTimesOut` failed before in all four of its forms.
 
-**Left.** The cause is the expired call, and not the slow one that succeeded. A deadline that expires in a hidden call, or that differs from the stated timeout, is not recognized. The latter is an expected failure (`unawaited-calls`,
-`TestReplyThatLeavesAStatedCallOpen`). Allowing it at 1/2048, for a call that is sent after the handler's usual duration, passed that test, but `link-interruption` of the gate then named the faulty host
-in 79 of 80 requests, below its floor.
+**Left.** The cause is the expired call, and not the slow one that succeeded. A deadline that expires in a hidden call is not recognized. One that differs from the stated timeout is in
+[bug-unawaited-calls.md](bug-unawaited-calls.md).
 
 With the early exits, on eight unused seeds (5101 to 5108, random applications from spans, 12 hosts), stated causes went from 214 to 215 of 241 in `full` and from 360 to 362 of 480 in `host-death`. No confident cause was
 wrong, and those of `full` fell from 135 to 128.

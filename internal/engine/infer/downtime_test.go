@@ -52,12 +52,12 @@ func TestKilledHiddenCalleeIsStatedOnlyIfItsCallsKeepFailing(t *testing.T) {
 	}
 }
 
-// countConfidentOwnFailures adds 300 requests at interval, in microseconds, and returns how many of their refusals originate in the front at
+// countConfidentOwnFailures adds requestCount requests at interval, in microseconds, and returns how many of their refusals originate in the front at
 // 0.99 or more. With isKilled, each request that calls the lock is refused.
-func countConfidentOwnFailures(t *testing.T, callShare float64, interval int64, isKilled bool) (confidentCount, failureCount int) {
+func countConfidentOwnFailures(t *testing.T, callShare float64, interval, requestCount int64, isKilled bool) (confidentCount, failureCount int) {
 	h, random := newOptionalLockHost(t, callShare), rand.New(rand.NewPCG(1, 1))
 	var failures []*wire.Event
-	for index := range int64(300) {
+	for index := range requestCount {
 		start := index * interval
 		trigger, callsLock := h.addEvent(start, request, nil, 7), random.Float64() < callShare
 		switch {
@@ -81,20 +81,22 @@ func countConfidentOwnFailures(t *testing.T, callShare float64, interval int64, 
 
 func TestCallerOfAKilledHiddenCalleeIsNoConfidentCause(t *testing.T) {
 	for name, test := range map[string]struct {
-		callShare float64
-		interval  int64
-		isOpenBug bool
+		callShare    float64
+		interval     int64
+		requestCount int64
+		isOpenBug    bool
 	}{
-		"a quarter of the requests reach it": {0.25, 10_000, false},
-		"a request every 600 ms":             {1, 600_000, false},
-		"half of ten requests a second":      {0.5, 100_000, false},
-		"a twentieth reach it":               {0.05, 10_000, true},
+		"a quarter of the requests reach it": {0.25, 10_000, 300, false},
+		"a request every 600 ms":             {1, 600_000, 300, false},
+		"half of ten requests a second":      {0.5, 100_000, 300, false},
+		"a twentieth reach it":               {0.05, 10_000, 300, true},
+		"a twentieth reach it for 15 s":      {0.05, 10_000, 1500, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if confidentCount, failureCount := countConfidentOwnFailures(t, test.callShare, test.interval, false); confidentCount != failureCount {
+			if confidentCount, failureCount := countConfidentOwnFailures(t, test.callShare, test.interval, test.requestCount, false); confidentCount != failureCount {
 				t.Errorf("with a healthy lock, %d of %d refusals are confident, expected all", confidentCount, failureCount)
 			}
-			confidentCount, failureCount := countConfidentOwnFailures(t, test.callShare, test.interval, true)
+			confidentCount, failureCount := countConfidentOwnFailures(t, test.callShare, test.interval, test.requestCount, true)
 			check := func(t testing.TB) {
 				if 10*confidentCount > failureCount {
 					t.Errorf("%d of %d refusals are confident failures of the front, expected at most a tenth", confidentCount, failureCount)
