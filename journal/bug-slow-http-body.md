@@ -106,4 +106,16 @@ where the captures and the profile equal those of a partial read. It now has a t
 **Cost.** A timeout within an arriving body reads as a success if the caller has a fallback and the profile lacks that timeout.
 A partial read of 900 ms under a profile with a timeout of 300 ms has no failure, but a trace confidence of 0.97.
 
-**Open, as `partial-body`.** An independent tester (a model) of the last fix found two regressions against `7b392ee0`, whose scripts are in `tests/cases`. Under a model from spans, a gateway that rejects a fifth of the bodies itself makes its healthy callee `slow` at 0.95, and every partial read by a client without a tap is listed as a failure. The fix stays, since before it every timeout within a body read as a success.
+## Rejected bodies, and partial readers without a tap (`partial-body`)
+
+An independent tester (a model) of the last fix found two regressions against `7b392ee0`, whose scripts are in `tests/cases`. Under a model from spans, a gateway that rejects a fifth of the bodies itself makes its healthy callee `slow` at 0.95, and every partial read by a client without a tap is listed as a failure.
+
+| Cause | Fix | Test, which failed before |
+|---|---|---|
+| Without a known timeout, any failure over 50 ms after the call showed one, although the profiled calls took 190 ms and succeeded. | The failure must be overdue, as for every other timeout that the solver assumes. An earlier one gives `answered` at 0.9 and `unanswered` at 0.1, which is no symptom of an incident. | `TestFailureWithinABodyIsATimeoutOnlyIfTheCallIsOverdue` |
+| The callee's view could not tell a close within a body that it still sends from one after its own pause, and listed both. | The sent reply has the time of such a close. Unless that is a known timeout, the verdict is `answered` at 0.99 and `unanswered` at 0.01. | `TestPartialReadByACallerWithoutATapIsNoFailure` |
+
+Both scripts hold. The 0.01 is a prior, and was not measured: a timeout of a client without a tap gives the same packets. Stating a certain success there was not built for that reason.
+
+**Cost.** Such a client's timeout within a steadily arriving body is in its trace as a candidate, but is not selected as a failure; `43e9737f` did not state it at all.
+A real timeout below three times the profiled median reads as its caller's own failure, with the candidate.

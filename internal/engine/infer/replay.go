@@ -243,6 +243,9 @@ func failsWithinBody(moves []move, call *move) bool {
 		return false
 	}
 	expiry := max(getEarliestExpiry(call), call.reply.Time+minCutTimeout)
+	if call.instruction.Timeout == 0 { // the profile would have shown a timeout that usual calls reach
+		expiry = max(expiry, call.event.Time+call.instruction.GetOverdueWait().Nanoseconds())
+	}
 	isAfterCall := false
 	return sendsFailureWithin(moves, expiry, call.reply) && !slices.ContainsFunc(moves, func(other move) bool {
 		sent := other.event

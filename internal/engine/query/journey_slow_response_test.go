@@ -80,3 +80,44 @@ func TestCallerThatClosesWithinAnArrivingBody(t *testing.T) {
 		})
 	}
 }
+
+// sendPartlyReadBody sends a response from headerTime on, within which the client closes connection at closeTime.
+func sendPartlyReadBody(connection *Connection, headerTime, closeTime time.Duration) {
+	connection.SendBytes(headerTime, Server, []byte("HTTP/1.1 200 OK\r\nContent-Length: 9000\r\n\r\n"), BothTaps)
+	for at := headerTime + 19*millisecond; at < closeTime; at += 20 * millisecond {
+		connection.SendBytes(at, Server, []byte("1,2,3,"), BothTaps)
+	}
+	connection.SendControl(closeTime, Client, packet.FIN|packet.ACK)
+	connection.SendControl(closeTime+4*Transit, Server, packet.FIN|packet.ACK)
+	connection.SendControl(closeTime+6*Transit, Client, packet.ACK)
+}
+
+// The profiled calls take 190 ms, and the model has no timeout.
+func TestFailureWithinABodyIsATimeoutOnlyIfTheCallIsOverdue(t *testing.T) {
+	const start = 50010 * millisecond
+	for wait, expected := range map[time.Duration]string{180 * millisecond: "", 2 * second: trace.Timeout} {
+		site, outer, inner := newJourneySite(t, HTTP, 190*millisecond)
+		outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+		inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+		sendPartlyReadBody(inner, start+3*millisecond, start+wait)
+		outer.Send(start+wait+GatewayDelay, Server, Message{Type: "ServerError"}, BothTaps)
+		call := findStep(explainWithDeltas(t, site, 50*second, 53*second, selectTrain(1)), "GetTrain")
+		if call.Outcome != expected || expected == "" && len(call.OutcomeCandidates) != 2 {
+			t.Errorf("after %v the outcome is %q with the candidates %+v, expected %q, and two candidates for a success",
+				wait, call.Outcome, call.OutcomeCandidates, expected)
+		}
+	}
+}
+
+func TestPartialReadByACallerWithoutATapIsNoFailure(t *testing.T) {
+	const start = 50010 * millisecond
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+	inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+	inner.Send(start+3*millisecond, Server, Message{Type: "Ok"}, BothTaps)
+	sendPartlyReadBody(outer, start+3*millisecond+GatewayDelay, start+180*millisecond)
+	checkAnswer(t, explainWithDeltas(t, site, 50*second, 52*second, failures), "complete")
+	if call := findStep(explainWithDeltas(t, site, 50*second, 52*second, selectTrain(1)), "PlanJourney"); call.Outcome != "" || len(call.OutcomeCandidates) != 2 {
+		t.Errorf("the outcome is %q with the candidates %+v, expected a success that states a timeout too", call.Outcome, call.OutcomeCandidates)
+	}
+}

@@ -73,6 +73,7 @@ const (
 	replyDiscarded      // the caller's host has reset it
 	replyUnfinished     // wire.Event.IsBodyUnfinished, or ledger.Ending.MayBeIdleFeed
 	bodyClosedAtTimeout // the caller stopped reading the unfinished reply when its timeout expired, and its run has no failure reply
+	bodyPartlyRead      // a caller without a tap has closed while the unfinished reply was still being sent, and at no known timeout
 	replyMayBeShifted   // it may answer an earlier call of its pipeline
 	closedEarly         // ledger.Ending.MayBeHalfClosed
 	replyTimely         // a view that can hold what the caller read has it within the timeout
@@ -173,6 +174,9 @@ func (t *Timeouts) getReplyFacts(view *View) facts {
 	}
 	if known == 0 && !view.MayBeHalfClosed && !reply.IsBodyUnfinished {
 		return 0
+	} else if !call.Outbound && reply.IsBodyUnfinished && infer.HasLateBody(reply) {
+		_, isAtTimeout := t.findExpiryAtBodyEnd(view)
+		return known | runUnknown | selectFact(bodyPartlyRead, !isAtTimeout)
 	} else if !call.Outbound || view.Run == nil {
 		return known | runUnknown
 	}

@@ -123,6 +123,7 @@ var rules = [...]rule{
 	{required: replyProbablyMissed, excluded: runResumed, outcome: trace.Answered, alternative: trace.Unanswered, percent: 1},
 
 	// The caller has the reply, but perhaps not its end, or for another call.
+	{required: bodyPartlyRead, outcome: trace.Answered, alternative: trace.Unanswered, percent: 1},
 	{required: replyUnfinished | replySent, excluded: runResumed, outcome: trace.Answered, alternative: trace.Unanswered, percent: 10},
 	{required: replyMayBeShifted, outcome: trace.Answered, alternative: trace.Unanswered, percent: 1},
 }

@@ -72,6 +72,7 @@ type Event struct {
 	LostFailure int32
 	// BodyDelay is how many nanoseconds after EffectiveTime the body of a received HTTP message ended. Its receiver can have
 	// acted before that. If IsCutResponse has the Time of its header, since its close lies in a later tile, that is the end at either host.
+	// A sent reply with IsBodyUnfinished has one if its caller has closed while the body was still being sent.
 	BodyDelay int64
 	// MaxQueueDelay is how many nanoseconds before Time a message in the backlog of a Block can have been written. Otherwise it is 0.
 	MaxQueueDelay int64

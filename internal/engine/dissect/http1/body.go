@@ -265,6 +265,15 @@ func (m *machine) measureBodyDelay(framed *message, headTime int64) int64 {
 	return end - headTime
 }
 
+// measurePartialRead returns the wire.Event.BodyDelay of response, whose header the host has sent at headTime. It is 0 unless the
+// caller has closed while the host was still sending the body.
+func (m *machine) measurePartialRead(response *message, headTime int64) int64 {
+	if callerEnd := m.findCallerEnd(response); callerEnd != nil && m.measureAbandonment(response, callerEnd) == 0 {
+		return max(callerEnd.First-headTime, 0) + flow.MaxProcessReaction
+	}
+	return 0
+}
+
 // findAbandonment returns the close with which the host has stopped reading framed, a successful response, before its end, or nil.
 func (m *machine) findAbandonment(framed *message) *dissect.Closing {
 	if m.ToClient != flow.Inbound || framed.phase != untilClose && !m.responses.isIncomplete(framed) || !m.dependsOnBody(framed) {

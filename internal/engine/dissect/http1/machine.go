@@ -143,6 +143,9 @@ func (m *machine) addResponse(request, response *message, when dissect.Arrival) 
 	}
 	event.Kind, event.CallID = wire.KindReply, dissect.UnpairedCallID
 	event.IsBodyUnfinished = pause == probableFeed
+	if event.IsBodyUnfinished && m.ToClient == flow.Outbound {
+		event.BodyDelay = m.measurePartialRead(response, when.Readable)
+	}
 	if request != nil {
 		event.CallID, event.IsCallAmbiguous = m.GetCallID(request.Start), response.mayAnswerEarlierSlot
 	}

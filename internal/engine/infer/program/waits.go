@@ -23,7 +23,12 @@ func (i *Instruction) EstimateTimeout() delay.Ticks {
 	if i.Timeout > 0 {
 		return i.Timeout
 	}
-	return delay.Ticks(min(2*max(overdueFactor*int64(i.CalleeDuration)+int64(minTimeout), int64(i.minTimeout)), int64(delay.MaxTicks)))
+	return delay.Ticks(min(2*int64(i.GetOverdueWait()), int64(delay.MaxTicks)))
+}
+
+// GetOverdueWait returns the wait beyond which the call i is overdue.
+func (i *Instruction) GetOverdueWait() delay.Ticks {
+	return delay.Ticks(min(max(overdueFactor*int64(i.CalleeDuration)+int64(minTimeout), int64(i.minTimeout)), int64(delay.MaxTicks)))
 }
 
 // EstimateExpiry returns the probability that the call i has a timeout of at most wait that the model lacks. The profile would have shown
