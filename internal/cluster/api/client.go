@@ -5,6 +5,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type Client struct {
 	scheme  string
 	http    *http.Client
 	network Network
+	// checkCertificate is nil unless SetServerCheck was called.
+	checkCertificate func(tls.ConnectionState) error
 	// exportFormat is the ExportHeader of each request, or empty.
 	exportFormat string
 }
@@ -102,6 +105,15 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 	return client, nil
 }
 
+// SetServerCheck makes each handshake and each response fail if check fails for the serial number of the server's certificate. Call it
+// before c is used or copied. Without TLS it has no effect.
+func (c *Client) SetServerCheck(check func(serial string) error) {
+	if config := c.http.Transport.(*http.Transport).TLSClientConfig; config != nil {
+		c.checkCertificate = func(state tls.ConnectionState) error { return check(credentials.GetSerial(state.PeerCertificates[0])) }
+		config.VerifyConnection = c.checkCertificate
+	}
+}
+
 // NewPool returns a client like c with connections of its own. With TLS it sends all requests to
 // one collector over one HTTP/2 connection. HTTP/1.1 needs a handshake for each concurrent or
 // cancelled request, and under overload those handshakes cause more overload.
@@ -130,7 +142,7 @@ func (c *Client) cloneTransport(dialer *net.Dialer) (*Client, *http.Transport) {
 
 // ForMember returns a client of member that shares c's credentials and connection pool.
 func (c *Client) ForMember(member Member) *Client {
-	return &Client{address: member.Address, nodeID: member.ID, scheme: c.scheme, http: c.http, network: c.network}
+	return &Client{address: member.Address, nodeID: member.ID, scheme: c.scheme, http: c.http, network: c.network, checkCertificate: c.checkCertificate}
 }
 
 // Close closes the idle connections of the pool.
@@ -170,6 +182,12 @@ func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, classifyTransportError(c.address, errors.Unwrap(err)) // err is a *url.Error
+	}
+	if c.checkCertificate != nil { // the connection may be older than the reason for a refusal
+		if err := c.checkCertificate(*response.TLS); err != nil {
+			response.Body.Close()
+			return nil, classifyTransportError(c.address, err)
+		}
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()

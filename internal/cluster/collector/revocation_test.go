@@ -139,7 +139,8 @@ func TestCollectorCertificateIsRevocableOnceNoMemberUsesIt(t *testing.T) {
 	}
 }
 
-func checkCollectorRevocation(t *testing.T, isRestarted bool) {
+// issueCollectorCertificates returns two certificates of collectors from one authority.
+func issueCollectorCertificates(t *testing.T) (earlier, later *credentials.Identity) {
 	directory := t.TempDir()
 	issueCertificate := func() *credentials.Identity {
 		requireSuccess(t, os.RemoveAll(filepath.Join(directory, "collector.pem")))
@@ -149,7 +150,33 @@ func checkCollectorRevocation(t *testing.T, isRestarted bool) {
 		requireSuccess(t, err)
 		return identity
 	}
-	earlier, later := issueCertificate(), issueCertificate()
+	return issueCertificate(), issueCertificate()
+}
+
+func TestMemberWithARevokedCertificateReceivesNoCatalogAfterAPartition(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		earlier, later := issueCollectorCertificates(t)
+		identities := []*credentials.Identity{later, later, earlier}
+		f := &accessFixture{t: t, loadIdentity: func(string) *credentials.Identity { return earlier }}
+		f.Cluster = collectortest.Start(t, 3, collectortest.Options{Configure: func(index int, config *collector.Config) { config.Identity = identities[index] }})
+		f.Partition(f.Machines[:2], f.Machines[2:3])
+		time.Sleep(15 * time.Second)
+		f.revokeCertificate("earlier")
+		time.Sleep(5 * time.Second)
+		f.Heal()
+		time.Sleep(30 * time.Second)
+		if revocations := f.Nodes[2].GetCluster().GetState().Revocations; len(revocations) > 0 {
+			t.Errorf("the member with the revoked certificate has received the later change %v", revocations)
+		}
+		f.Stop(2)
+		identities[2] = later
+		f.Restart(2)
+		f.WaitUntilReady()
+	})
+}
+
+func checkCollectorRevocation(t *testing.T, isRestarted bool) {
+	earlier, later := issueCollectorCertificates(t)
 	identities := []*credentials.Identity{later, later, earlier}
 	f := &accessFixture{t: t, loadIdentity: func(string) *credentials.Identity { return earlier }}
 	f.Cluster = collectortest.Start(t, 3, collectortest.Options{Configure: func(index int, config *collector.Config) { config.Identity = identities[index] }})
@@ -198,6 +225,28 @@ func checkCollectorRevocation(t *testing.T, isRestarted bool) {
 		f.expectStatus(f.connectClient(index, "earlier"), api.HoldsPath, http.StatusForbidden)
 		f.expectStatus(f.connectClient(index, "earlier"), "/peer/v1/catalog/probe", http.StatusForbidden)
 	}
+}
+
+func TestCentreBehindACutLinkLearnsARevocationFromTheTiebreaker(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		f := &accessFixture{t: t, loadIdentity: createCredentials(t, "host")}
+		f.Cluster = collectortest.Start(t, 5, configureCentres(2, func(_ int, config *collector.Config) { config.Identity = f.loadIdentity("collector") }))
+		time.Sleep(5 * time.Second)
+		f.Partition(f.Machines[:2], f.Machines[2:4])
+		time.Sleep(15 * time.Second)
+		request := api.RevocationRequest{Serial: f.loadIdentity("agents/host").GetSerial()}
+		collectortest.WaitUntil(t, "the centre with the leader has revoked the agent", func() bool {
+			return slices.ContainsFunc([]int{0, 2}, func(index int) bool {
+				_, err := f.Client(index).RevokeCertificate(t.Context(), request)
+				return err == nil
+			})
+		})
+		time.Sleep(5 * time.Second)
+		for index := range 4 {
+			f.expectStatus(f.connectClient(index, "agents/host"), api.RosterPath, http.StatusForbidden)
+		}
+		f.Heal()
+	})
 }
 
 func TestEveryDenialIsRecordedOnce(t *testing.T) {

@@ -62,7 +62,6 @@ func (n *Node) registerRoutes() {
 		}
 	}
 	n.Handle("POST "+ingest.ReplicationPath, credentials.Collector, n.ingest.Endpoint)
-	n.Handle("POST "+membership.CallsPath, credentials.Collector, n.cluster.Endpoint)
 	n.Handle("POST "+membership.ProbesPath, credentials.Collector, n.cluster.ProbeEndpoint)
 }
 
@@ -71,6 +70,7 @@ func (n *Node) registerMembershipRoutes() {
 	n.Handle("GET "+api.ReadyPath, credentials.Any, api.NewResultHandler(n.checkReadiness))
 	n.Handle("GET "+api.RosterPath, credentials.Any, api.NewResultHandler(n.getRoster))
 	n.Handle("GET "+membership.HeartbeatPath, credentials.Collector, api.HandlerFunc(n.cluster.ServeHeartbeat))
+	n.Handle("POST "+membership.CallsPath, credentials.Collector, n.cluster.Endpoint)
 	n.Handle("GET "+catalog.PathPrefix, credentials.Collector, n.cluster.Handler())
 	n.Handle("POST "+catalog.PathPrefix, credentials.Collector, n.cluster.Handler())
 	n.cluster.RegisterMetrics(promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, n.registry)))

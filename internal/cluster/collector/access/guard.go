@@ -56,7 +56,9 @@ type Guard struct {
 func Open(cluster *membership.Cluster, identity *credentials.Identity, directory string, registerer prometheus.Registerer) (*Guard, error) {
 	g := &Guard{cluster: cluster, identity: identity}
 	if identity != nil {
-		cluster.IsLockedOut = g.isLockedOut
+		g.addRevocations(cluster.GetState().Revocations)
+		g.listPeerRevocations = rpc.NewJSONMethod(cluster.Endpoint, "revocations", g.serveRevocations)
+		cluster.SetLockOut(g.isLockedOut)
 	}
 	if cluster.Self().IsTiebreaker {
 		return g, nil
@@ -72,8 +74,6 @@ func Open(cluster *membership.Cluster, identity *credentials.Identity, directory
 		return nil, input.ClassifySystemError("--data-dir", err)
 	}
 	g.recorder = newRecorder(log, failures)
-	g.addRevocations(cluster.GetState().Revocations)
-	g.listPeerRevocations = rpc.NewJSONMethod(cluster.Endpoint, "revocations", g.serveRevocations)
 	return g, nil
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 // A collector whose catalog lags, as after a disk error, still takes uploads, and stores them on peers that do not know the client's
-// certificate. It therefore reads the revocations of those peers. No revocation is ever removed, so a longer list is a later one.
+// certificate. It therefore reads the revocations of those peers, and of the tiebreaker, which a centre behind a cut link still reaches.
+// No revocation is ever removed, so a longer list is a later one.
 // A recovery can discard some, so a collector also keeps those that it has seen, and proposes them again.
 
 // getRevocations returns the latest known revocations, by serial number.
@@ -66,7 +67,7 @@ func (g *Guard) fetchRevocations(ctx context.Context) {
 			g.proposeDiscarded(ctx)
 			continue
 		}
-		peers := slices.DeleteFunc(slices.Clone(g.cluster.GetState().Roster.Members), func(member api.Member) bool {
+		peers := slices.DeleteFunc(slices.Clone(g.cluster.GetState().ListReplicas()), func(member api.Member) bool {
 			return g.cluster.IsSelf(member) || g.cluster.IsDown(member)
 		})
 		knownCount := len(g.getRevocations())

@@ -6,10 +6,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/base/wait"
@@ -45,8 +47,6 @@ type Cluster struct {
 	ProbeEndpoint *rpc.Endpoint
 	// Health is how the calls to each peer have gone.
 	Health *health.Table[api.Member]
-	// IsLockedOut, unless nil, reports whether a member with the certificate of that serial number counts as down. Set it before Run.
-	IsLockedOut func(serial string) bool
 	// DescribeStorage returns this collector's counts and the state of its disk, for heartbeats. Set it before Run.
 	DescribeStorage func() api.CollectorStatus
 
@@ -58,15 +58,15 @@ type Cluster struct {
 	endpoints                                  []*rpc.Endpoint
 	probe                                      *rpc.Method[struct{}, struct{}]
 	sharedSyncs                                *coalescer
+	isLockedOut                                atomic.Pointer[func(serial string) bool] // see SetLockOut
 }
 
 // Open opens the catalog. It takes the credentials of config.Client, and sets the functions of config.
 func Open(config catalog.Config) (_ *Cluster, err error) {
 	client := config.Client
-	c := &Cluster{
-		Logger: config.Logger, Health: new(health.Table[api.Member]), incarnation: rand.Text(),
-		controlClient: client.NewPool(), heartbeatClient: client.NewStreamPool(), bulkClient: client.NewPool(),
-	}
+	c := &Cluster{Logger: config.Logger, Health: new(health.Table[api.Member]), incarnation: rand.Text()}
+	client.SetServerCheck(c.checkCertificate)
+	c.controlClient, c.heartbeatClient, c.bulkClient = client.NewPool(), client.NewStreamPool(), client.NewPool()
 	config.Client = c.controlClient
 	config.GetDowntime = func(id string) time.Duration { return c.GetPeer(id).getCatalogDowntime() }
 	config.CannotConnect = func(id string) bool {
@@ -90,6 +90,16 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 		return err
 	})
 	return c, nil
+}
+
+// SetLockOut sets the function that selects, by serial number, the certificates whose members count as down and get no request.
+func (c *Cluster) SetLockOut(isLockedOut func(serial string) bool) { c.isLockedOut.Store(&isLockedOut) }
+
+func (c *Cluster) checkCertificate(serial string) error {
+	if isLockedOut := c.isLockedOut.Load(); isLockedOut != nil && (*isLockedOut)(serial) {
+		return fmt.Errorf("its certificate %s is revoked; restart it with the current collector.pem", serial)
+	}
+	return nil
 }
 
 // NewEndpoint returns an rpc.Endpoint with connections of its own. The caller serves it at path, and closes it. Call it before Run.

@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"sync"
@@ -128,8 +127,8 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 		if err := json.Unmarshal(bytes.TrimPrefix(lines.Bytes(), padding), &report); err != nil {
 			return cmp.Or(context.Cause(ctx), lines.Err(), err)
 		}
-		if c.IsLockedOut != nil && c.IsLockedOut(serial) {
-			return fmt.Errorf("its certificate %s is revoked; restart it with the current collector.pem", serial)
+		if err := c.checkCertificate(serial); err != nil {
+			return err
 		}
 		silentTickCount.Store(0)
 		c.recordHeartbeat(member, report, serial)
