@@ -16,3 +16,11 @@ A change now runs without its client's cancellation, for at most 2 minutes. An e
 **Open.** A reader can still push old records out with three million queries. A quota for each certificate would have to refuse queries or drop records, and was not tried. A record is on one disk for up to a second.
 Deleting the records of the heaviest certificate first was considered, and not built. It needs files for each certificate, and still lets a reader push out the record of its own export.
 With a bounded disk and a record for each query, only a refusal prevents that.
+
+## `operator-restore-omits-inherited-audit-log`
+
+**Found by** an independent tester (a model) of the operator's tools. After a second restore, the records of the first cluster were absent if the operator had deleted its backups.
+A successor had counted its source's objects as its own copy, and a restore reads only those of clusters with a backup. Each cluster now archives every file of its log.
+Recording the sources of the sources would not help if the operator deletes that cluster's `audit/*` too. `TestAuditLogOutlastsTheObjectsOfTheClusterThatWroteIt` failed before.
+
+**Cost.** Each restore writes the log once more, up to 1 GiB.

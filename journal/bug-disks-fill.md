@@ -29,5 +29,12 @@ The log could grow to 1 GiB, beside a reserve of at most 256 MiB. It took the la
 Segments and derived records now leave the log's unused allowance free. The allowance is a tenth of a disk below 10 GiB, but never less than the existing log, so an upgrade deletes no record.
 I rejected a limit that follows the free space: a compaction or another program would then delete records. Test: `TestAuditLogCannotFillADiskThatSegmentsHaveFilled`, on a tmpfs of 4 MiB.
 
-**Cost.** With TLS, up to 1 GiB less for segments on each disk. A disk that has already reached 0 free bytes needs an operator, who can delete `DATA-DIR/derived`.
+**Cost.** With TLS, up to 1 GiB less for segments on each disk.
 A new collector with a large disk does not learn that smaller ones have deleted old records, so its `audit` does not say so.
+
+## A disk without a free byte stayed full
+
+Listed as `full-disks`. A disk that the audit log of protocol 5 had filled could not write its catalog, so nothing expired, until an operator deleted `DATA-DIR/derived`.
+Each step of the retention now deletes the oldest derived records while less than a tenth of the device's reserve is free. `TestDiskWithoutAFreeByteDeletesItsDerivedRecords` was an expected failure.
+
+**Cost.** Another program that keeps filling the disk takes all derived records of that collector, and queries may have to compute them again. A disk without derived records stays full.

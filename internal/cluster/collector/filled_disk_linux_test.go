@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
@@ -47,10 +46,8 @@ func TestDiskWithoutAFreeByteDeletesItsDerivedRecords(t *testing.T) {
 		requireSuccess(t, syscall.Mount("tmpfs", directory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("nr_blocks=", disk.Blocks-disk.Bfree)))
 		time.Sleep(10 * time.Minute)
 		requireSuccess(t, syscall.Statfs(directory, &disk))
-		testutil.ExpectFailure(t, "full-disks", func(t testing.TB) {
-			if freeSize := int64(disk.Bfree) * disk.Bsize; freeSize < recordCount*recordSize/2 {
-				t.Errorf("after 10 minutes the disk has %d free bytes beside %d of derived records, expected at least half of those", freeSize, records.Records.GetUsage().StoredBytes)
-			}
-		})
+		if freeSize := int64(disk.Bfree) * disk.Bsize; freeSize < recordCount*recordSize/2 {
+			t.Errorf("after 10 minutes the disk has %d free bytes beside %d of derived records, expected at least half of those", freeSize, records.Records.GetUsage().StoredBytes)
+		}
 	})
 }

@@ -197,6 +197,12 @@ func (s *Store) GetUsage() Usage {
 	return usage
 }
 
+// HasLostReserve reports whether less than a tenth of the device's reserved space is free. No store takes that space.
+func (s *Store) HasLostReserve() bool {
+	free, total, err := s.files.GetCapacity()
+	return err == nil && free < getReservedBytes(total)/10
+}
+
 // Close waits for appends, seals the active partition and writes the manifest.
 func (s *Store) Close() error {
 	s.writerMutex.Lock()

@@ -3,6 +3,7 @@ package archive_test
 import (
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -86,13 +87,8 @@ func TestRestoreBringsBackRevocationsAndTheAuditLog(t *testing.T) {
 		}
 		first.bucket.setFaults(bucketFaults{})
 		time.Sleep(3 * time.Second)
-		recordCount := 0
-		_, err = second.connectClient(2, "admin").ReadAuditLog(t.Context(), api.AuditFilter{Action: api.ActionRevoke}, func(api.AuditRecord) error {
-			recordCount++
-			return nil
-		})
-		if err != nil || recordCount != 2 {
-			t.Errorf("%d records of the revocation (%v), expected its request and its outcome", recordCount, err)
+		if count := second.countRevocationRecords(); count != 2 {
+			t.Errorf("%d records of the revocation, expected its request and its outcome", count)
 		}
 	})
 }
@@ -163,4 +159,33 @@ func TestUnreachableNewArchiveLocksOutNoUserOfARunningCluster(t *testing.T) {
 			t.Errorf("holds %v (%v), expected 1", holds, err)
 		}
 	})
+}
+
+func TestAuditLogOutlastsTheObjectsOfTheClusterThatWroteIt(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		first := startAccessFixture(t)
+		_, err := first.connectClient(1, "admin").RevokeCertificate(t.Context(), api.RevocationRequest{Serial: first.loadIdentity("reader").GetSerial()})
+		testutil.NoError(t, err)
+		time.Sleep(3 * time.Second)
+		first.Stop(0, 1, 2)
+		firstID, _, _ := strings.Cut(path.Base(first.bucket.findLatestBackup()), ".")
+		second := first.startSuccessor()
+		time.Sleep(3 * time.Second)
+		second.Stop(0, 1, 2)
+		first.bucket.damageObjects("catalogs/"+firstID, damages["absent"])
+		third := first.startSuccessor()
+		time.Sleep(3 * time.Second)
+		if count := third.countRevocationRecords(); count != 2 {
+			t.Errorf("%d records of the revocation, expected its request and its outcome", count)
+		}
+	})
+}
+
+func (f accessFixture) countRevocationRecords() (recordCount int) {
+	_, err := f.connectClient(2, "admin").ReadAuditLog(f.t.Context(), api.AuditFilter{Action: api.ActionRevoke}, func(api.AuditRecord) error {
+		recordCount++
+		return nil
+	})
+	testutil.NoError(f.t, err)
+	return recordCount
 }

@@ -56,6 +56,7 @@ func (s *Service) listAuditObjects(ctx context.Context) (map[string][]auditObjec
 }
 
 // archiveAuditLog writes each file that has grown, and deletes this cluster's shorter copies of it. Each call also verifies one file, in turn.
+// Another cluster's copy does not count, since an operator may delete that cluster.
 func (s *Service) archiveAuditLog(ctx context.Context) (failure error) {
 	if s.AuditLog == nil {
 		return nil
@@ -69,7 +70,7 @@ func (s *Service) archiveAuditLog(ctx context.Context) (failure error) {
 	for index, name := range slices.Sorted(maps.Keys(sizes)) {
 		size, isDue := sizes[name], index == s.auditRoundCount%len(sizes)
 		if size == 0 || slices.ContainsFunc(byFile[name], func(stored auditObject) bool {
-			return stored.size >= size && (!isDue || s.verifyAuditObject(ctx, stored))
+			return stored.clusterID == clusterID && stored.size >= size && (!isDue || s.verifyAuditObject(ctx, stored))
 		}) {
 			continue
 		}

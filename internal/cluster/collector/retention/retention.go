@@ -101,10 +101,10 @@ func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *
 // Run seals, expires and checkpoints both stores until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	for step := 1; s.waitForStep(ctx); step++ {
-		var err error
+		err := s.restoreReserve()
 		s.Derived.CheckDisk()
 		if step%stepsPerMargin == 0 {
-			err = errors.Join(s.Segments.Seal(), s.Derived.Seal(), s.ExpireDeleted(ctx, s.cluster.ListClocks()))
+			err = errors.Join(err, s.Segments.Seal(), s.Derived.Seal(), s.ExpireDeleted(ctx, s.cluster.ListClocks()))
 		}
 		err = errors.Join(err, s.DeleteExpired(ctx, s.cluster.ListClocks()), s.RenewReceived(ctx, s.cluster.ListClocks()),
 			s.ShrinkPartitions(ctx, GetMargin(s.Period), time.Now().Add(GetStepInterval(s.Period))), s.Segments.Checkpoint(), s.Derived.Checkpoint())
@@ -112,6 +112,22 @@ func (s *Service) Run(ctx context.Context) {
 			s.cluster.Logger.Warn("retention failed and will be retried", "error", err)
 		}
 	}
+}
+
+// restoreReserve deletes the oldest derived records while other files have filled their device. Those can be computed again, whereas a
+// catalog that cannot write expires nothing.
+func (s *Service) restoreReserve() error {
+	for _, id := range s.Derived.ListPartitions() {
+		if !s.Derived.HasLostReserve() {
+			break
+		}
+		s.cluster.Logger.Warn("the disk has no space left for the catalog; deleting derived records", "partition", id)
+		_ = s.Derived.SealPartition(id) // without space for its index file, it is sealed all the same
+		if err := s.Derived.Delete(id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // DeleteExpired expires the partitions that are too old by the median of clocks. It deletes
