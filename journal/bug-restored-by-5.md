@@ -9,7 +9,10 @@ Sorting all models was rejected: a model that was published before the archive w
 **Preferences.** `epoch prefer` dropped the archived time of the previous owner, and left its objects. The scan skipped them as rejected, so a preference for that capture after the upgrade found nothing.
 The scan now records such time as archived under the present owner, as protocol 6 does for any dispute.
 
-**Tests.** `TestUpgradeOrdersTheModelsThatProtocol5HasRestored` and `TestCaptureThatProtocol5HasRejectedCanBePreferredAfterTheUpgrade` failed without the fixes. They replay commands of protocol 5; no program of that release was run.
+**Tests.** `TestUpgradeOrdersTheModelsThatProtocol5HasRestored` and `TestCaptureThatProtocol5HasRejectedCanBePreferredAfterTheUpgrade` failed without the fixes. They replay commands of protocol 5.
+
+**On real processes**, once each, with the programs of `43e9737f` and an upgrade of one collector at a time. A successor that answered under the replaced model used the later one after the upgrade.
+Time that a preference had made `expired` was `unavailable` after the upgrade, and complete after a preference for the rejected capture, which has no packets there.
 
 **Cost.** The upgrade changes the answers that used the wrong model. If the preferred capture has neither segments nor objects, its time is `unavailable` instead of `expired`, and counts as an error of the archive.
 
