@@ -92,7 +92,7 @@ class ArchiveSchedule(Schedule):
         super().run()
         cluster = self.cluster
         self.archive_fault.join()
-        wait_until(self.is_evicted, "the collectors have evicted every segment that is not held", 90)
+        wait_until(self.is_evicted, "the collectors have evicted every segment that is not held", 180 if self.is_safety_only else 90)
         self.restart_without_caches()
         self.begin_fault("archive-outage", [])
         if self.uses_s3:
@@ -108,13 +108,13 @@ class ArchiveSchedule(Schedule):
             for path, data in originals.items():
                 path.write_bytes(data)
         self.end_fault("archive-outage")
-        time.sleep(11)  # a collector caches the listing of a period for 10 s
+        time.sleep(5 if self.uses_s3 else 11)  # a collector caches a listing that lacks the deleted objects for 10 s
         self.send_all_requests("archived")
         for node in cluster.list_nodes():
             node.kill()
             shutil.rmtree(node.data_directory)
         cluster.bootstrap()
         wait_until(lambda: b'"version"' in cluster.send_request(cluster.collectors[0], "GET", "/api/v1/models")[1], "the models are restored")
-        time.sleep(3)  # the leader assigns the votes
+        cluster.wait_for_votes()
         self.send_all_requests("restored")
         self.record_holds()

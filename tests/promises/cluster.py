@@ -19,7 +19,7 @@ def run_shell(command: str) -> None:
     subprocess.run(command, shell=True, check=True)
 
 
-def wait_until(condition, description: str, timeout: float = 60) -> None:
+def wait_until(condition, description: str, timeout: float = 180) -> None:
     deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:
@@ -100,6 +100,13 @@ class Cluster:
             node.start(is_first=node is self.collectors[0])
             if node.zone:
                 self.wait_for_readiness([node])
+
+    def wait_for_votes(self) -> None:
+        """Waits until the leader has given every node a vote, which it does in a cluster of three or five."""
+        def has_all_votes() -> bool:
+            code, body = self.send_request(self.collectors[0], "GET", "/api/v1/status")
+            return code == 200 and sum(node["voter"] for node in json.loads(body)["collectors"]) == len(self.list_nodes())
+        wait_until(has_all_votes, "every node is a voter")
 
     def wait_for_readiness(self, collectors: list[Collector]) -> None:
         for collector in collectors:

@@ -5,17 +5,19 @@ import re
 import subprocess
 
 from access import check_access
+from schedule import is_final
 from workload import SECOND, parse_time
 
 EXPLAIN_KINDS = ("explain", "cause-only")
-LOADED_PHASES = ("ingest", "replacement", "archive-fault")
 SETTLED_PHASES = ("final", "archived", "restored")
+# These rules can be violated because the machine is busy.
+TIMING_RULES = ("query-time", "recovery-time", "deadline", "overload", "availability")
 MAX_QUERY_SECONDS = 10
 MAX_RECOVERY_SECONDS = 10  # of queries, after the loss of a zone
 SETTLING_SECONDS = 1.5  # for which a collector counts as impaired after a fault, as in docs/fault-testing.md
 SILENCING_FAULTS = ("zone-pause", "zone-loss", "agent-outage")  # their collectors cannot respond to the client
 # A cluster does not know the names of the files between which time is not captured.
-FILE_DETAIL = re.compile(rb',\s*"detail": ?"a file is absent between [^"]*"')
+FILE_DETAIL = re.compile(rb': a file is absent between [^"]*')
 # The keys of a result that the capture files determine.
 RESULT_KEYS = {"incidents": ("status", "missing", "incidents"), "search": ("status", "missing", "findings", "causes", "total")}
 
@@ -76,10 +78,8 @@ def check_response(schedule, event: dict, body: bytes) -> dict | None:
     if event["code"] not in (0, 200, 503):
         report.add_violation("availability", f"{describe_event(event)} got {event['code']}: {body[:300]}")
     if result["status"] not in ("complete", "partial"):
-        if event["phase"] in LOADED_PHASES and b"overloaded" in body:  # P8 allows it, but not for the two clients of the other phases
-            report.counts["refusals for overload"] += 1
-        elif must_answer(schedule, event):
-            rule = "deadline" if b"did not finish within" in body else "availability"
+        if must_answer(schedule, event):
+            rule = "overload" if b"overloaded" in body else "deadline" if b"did not finish within" in body else "availability"
             report.add_violation(rule, f"{describe_event(event)} got {event['code']}: {body[:300]}")
         return None
     if (result["status"] == "partial") != bool(result["missing"]):
@@ -91,7 +91,7 @@ def check_equality(schedule, event: dict, body: bytes, result: dict, expected_bo
     """Checks P7. Live agents cover more idle time than tcpdump's files, and the time after their stop is not_flushed, so the two differ there."""
     expected_body = FILE_DETAIL.sub(b"", expected_body)
     expected = json.loads(expected_body)
-    is_settled = event["phase"] in SETTLED_PHASES
+    is_settled = event["phase"] in SETTLED_PHASES and (is_final(result) or not schedule.is_safety_only)
     lacks_only_end = all(parse_time(missing["start"]) > schedule.workload.end - 2 * SECOND for missing in result["missing"])
     if result["status"] != "complete" and (not is_settled or schedule.is_live and lacks_only_end) or schedule.is_live and expected["status"] != "complete":
         return
@@ -121,17 +121,26 @@ def check_missing(schedule, event: dict, result: dict) -> None:
         is_captured = workload.latest_start < end and start < workload.end - SECOND and not has_no_power
         reasons = ("not_captured", "expired") + ("unavailable", "not_flushed") * is_reachable
         if is_captured and missing["reason"] in reasons:
-            return schedule.report.add_violation("lost-segment", f"{describe_event(event)} lacks {missing}")
+            rule = "availability" if schedule.is_safety_only and missing["reason"] in ("unavailable", "not_flushed") else "lost-segment"
+            return schedule.report.add_violation(rule, f"{describe_event(event)} lacks {missing}")
 
 
 def check_incidents(schedule, event: dict, result: dict) -> None:
-    """An incident must name a host of a true fault, unless it says that it may follow another or lists refusals."""
+    """An incident must name a host of a true fault, or say that it may follow an incident that does, or one before the window."""
     faulty_hosts = {host for fault in schedule.workload.faults for host in fault["hosts"]}
+    incidents = {incident["id"]: incident for incident in result["incidents"]}
+
+    def get_hosts(incident: dict) -> set[str]:
+        return set(incident.get("hosts") or [incident["host"]])
+
+    def follows_fault(incident: dict, visited: frozenset = frozenset()) -> bool:
+        return any(earlier not in incidents or get_hosts(incidents[earlier]) & faulty_hosts or follows_fault(incidents[earlier], visited | {earlier})
+                   for earlier in incident.get("may_follow", []) if earlier not in visited)
     for incident in result["incidents"]:
-        hosts = set(incident.get("hosts") or [incident["host"]])
+        hosts = get_hosts(incident)
         is_right = bool(hosts & faulty_hosts)
         schedule.report.counts["incidents that name " + ("a faulty host" if is_right else f"a healthy host as {incident['kind']}")] += 1
-        if not is_right and incident["kind"] != "failing" and not incident.get("may_follow"):
+        if not is_right and not follows_fault(incident):
             schedule.report.add_violation("false-incident", f"{describe_event(event)} is {result['status']}, and names {sorted(hosts)} as "
                                           f"{incident['kind']} at {incident['confidence']}; the faulty hosts are {sorted(faulty_hosts)}")
 
@@ -172,7 +181,7 @@ def check_truth(schedule, answers: dict, oracle: dict) -> None:
             wrong = score["metrics"]["confident-causes-wrong"]
             report.counts["confident causes, the filling answers included"] += wrong["total"]
             report.counts["confident causes that are wrong"] += wrong["count"]
-            if score["violation_count"] or wrong["count"] > 1:  # one error passes, as in the accuracy gate
+            if score["violation_count"] or wrong["count"]:
                 kept_path = path.rename(path.with_name(f"scored-{kind}-{round_index}.jsonl"))
                 report.add_violation("trace-invariant" if score["violation_count"] else "wrong-inference",
                                      f"{kept_path.name}: {wrong['count']} of {wrong['total']} confident causes are wrong; {score.get('violations')}")
@@ -188,9 +197,12 @@ def check_other_events(schedule) -> None:
         if any(hold["id"] not in event["listed"] for event in cluster.list_events("holds")):
             report.add_violation("lost-hold", hold["id"])
     for event in cluster.list_events("export"):
+        if event["code"] not in (0, 3):
+            report.add_violation("availability", json.dumps(event))
+            continue
         report.counts["bundles verified"] += 1
         result = subprocess.run([cluster.kilntrace, "verify", event["path"]], check=False, capture_output=True, text=True)
-        if event["code"] not in (0, 3) or result.returncode not in (0, 3 * event.get("is_previous", 0)):  # 3: of another solver revision
+        if result.returncode not in (0, 3 * event.get("is_previous", 0)):  # 3: of another solver revision
             report.add_violation("wrong-export", f"{event}: verify exits {result.returncode}: {result.stderr}")
 
 
@@ -204,6 +216,8 @@ def check_history(schedule) -> None:
             continue
         check_equality(schedule, event, body, result, oracle[get_request_key(event)])
         check_missing(schedule, event, result)
+        if schedule.is_safety_only and result["status"] != "complete" and not (event["phase"] in SETTLED_PHASES and is_final(result)):
+            continue  # its content depends on what had arrived
         if event["kind"] == "incidents":
             check_incidents(schedule, event, result)
         elif event["kind"] in EXPLAIN_KINDS and result not in answers[event["kind"], event["query_index"]]:

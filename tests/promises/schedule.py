@@ -21,6 +21,13 @@ SCENARIOS = ["host-death", "link-interruption", "hidden-hang", "switch-interrupt
 INGEST_FAULTS = ["zone-loss", "zone-partition", "tiebreaker-loss", "zone-pause", "restart-all"]
 QUERY_INTERVAL = 0.125
 SO_TIMESTAMPNS = 35
+MAX_REPAIR_SECONDS = 30  # as for the rule copies-restored of docs/fault-testing.md
+FINAL_REASONS = ("not_captured", "expired", "clock_skew", "not_understood")
+
+
+def is_final(result: dict) -> bool:
+    """Reports whether a repetition of the request cannot improve result."""
+    return result["status"] != "refused" and all(missing["reason"] in FINAL_REASONS for missing in result["missing"])
 
 
 class Report:
@@ -36,6 +43,7 @@ class Report:
 
 class Schedule:
     has_named_readers = True
+    is_safety_only = False
 
     def __init__(self, binaries: Path, seed: int, directory: Path):
         self.binaries, self.directory, self.random, self.report = binaries, directory, random.Random(seed), Report()
@@ -66,8 +74,8 @@ class Schedule:
                         *access.INIT_FLAGS * self.has_named_readers], check=True, capture_output=True)
         self.prepare_collectors()
         cluster.start_collectors(["north", "south"] * 2 if self.has_tiebreaker else ["north", "south", "west"], self.has_tiebreaker)
-        cluster.run_command("model", "publish", self.workload.model).check_returncode()
-        time.sleep(3)  # the leader assigns the votes
+        cluster.wait_for_votes()
+        self.run_required_command("model", "publish", self.workload.model)
         self.begin_ingest()
         ingest = self.start_capture() if self.is_live else self.import_captures
         with self.send_queries("ingest"), ThreadPoolExecutor() as pool:
@@ -78,18 +86,18 @@ class Schedule:
             self.is_fault_injected.set()
             uploads.result()
             if not self.lost_collectors:
-                wait_until(self.has_all_copies, "repair has restored three copies")
+                self.wait_for_repair(self.ingest_fault)
                 self.lose_zone()
             time.sleep(max(0, self.open_faults["zone-loss"]["start"] + 10 - time.time()))
         self.send_all_requests("survivors")
-        if self.has_named_readers:
+        if self.has_named_readers and not self.is_safety_only:
             access.revoke_reader(self)
         with self.send_queries("replacement"):
             self.replace_zone()
-            wait_until(self.has_all_copies, "repair has restored three copies after the replacement")
+            self.wait_for_repair("the replacement")
         self.send_all_requests("final")
         self.record_holds()
-        if self.has_named_readers:
+        if self.has_named_readers and not self.is_safety_only:
             access.record_access(self)
 
     def prepare_collectors(self) -> None:
@@ -98,8 +106,28 @@ class Schedule:
     def begin_ingest(self) -> None:
         """Lets a subclass start further faults."""
 
+    def run_required_command(self, *arguments) -> str:
+        """Repeats a command until it succeeds, and returns its output. Each failure is a violation."""
+        results = []
+
+        def try_command() -> bool:
+            results.append(self.cluster.run_command(*arguments))
+            if results[-1].returncode not in (0, 3):
+                self.report.add_violation("availability", f"{arguments} exits {results[-1].returncode}: {results[-1].stderr}")
+            return results[-1].returncode in (0, 3)
+        wait_until(try_command, f"{arguments} succeeds")
+        return results[-1].stdout
+
+    def wait_for_repair(self, cause: str) -> None:
+        start = time.monotonic()
+        wait_until(self.has_all_copies, f"repair has restored three copies after {cause}")
+        duration = time.monotonic() - start
+        self.report.add_sample("longest wait for three copies and the tiebreaker's vote, in seconds", duration)
+        if duration > MAX_REPAIR_SECONDS:
+            self.report.add_violation("recovery-time", f"three copies and the tiebreaker's vote took {duration:.1f} s after {cause}")
+
     def record_holds(self) -> None:
-        self.cluster.record({"kind": "holds", "listed": self.cluster.run_command("hold", "list", "--format", "json").stdout})
+        self.cluster.record({"kind": "holds", "listed": self.run_required_command("hold", "list", "--format", "json")})
 
     def start_agent(self, name: str, *flags) -> subprocess.Popen:
         cluster = self.cluster
@@ -115,7 +143,7 @@ class Schedule:
         """Lets a subclass replace the live agents after the replay."""
 
     def wait_for_agent(self, name: str, agent: subprocess.Popen) -> None:
-        code = agent.wait(120)
+        code = agent.wait(300)
         del self.cluster.processes[agent]
         self.cluster.record({"kind": "agent", "name": name, "code": code, "end": time.time()})
 
@@ -260,6 +288,12 @@ class Schedule:
         return self.cluster.record({**request, "phase": phase, "collector": collector.name, "role": role, "start": start, "end": time.time(),
                                     "code": code}, body)
 
+    def send_request_until_final(self, phase: str, collector: Collector, request: dict) -> None:
+        def has_final_result() -> bool:
+            event = self.send_request(phase, collector, request)
+            return event["code"] == 200 and is_final(json.loads(self.cluster.read_body(event)))
+        wait_until(has_final_result, f"{collector.name} has a final result for {request} in the phase {phase}")
+
     def list_reachable_collectors(self) -> list[Collector]:
         return [collector for collector in self.cluster.collectors if collector not in self.lost_collectors]
 
@@ -283,9 +317,10 @@ class Schedule:
             thread.join()
 
     def send_all_requests(self, phase: str) -> None:
-        """Sends each request once, to the collectors in turn, and exports the evidence of three queries."""
+        """Sends each request to the collectors in turn, and exports the evidence of three queries."""
+        send = self.send_request_until_final if self.is_safety_only and not self.is_live else self.send_request
         with ThreadPoolExecutor(2) as pool:
-            list(pool.map(self.send_request, itertools.repeat(phase), itertools.cycle(self.list_reachable_collectors()), self.list_requests()))
+            list(pool.map(send, itertools.repeat(phase), itertools.cycle(self.list_reachable_collectors()), self.list_requests()))
         for index, query in enumerate(self.random.sample(self.workload.queries, min(3, len(self.workload.queries)))):
             queries_path, bundle = self.directory / "export.jsonl", self.directory / f"{phase}-{index}.bundle"
             queries_path.write_text(json.dumps(query))
