@@ -47,3 +47,14 @@ A recovered cluster deletes nothing while its archive is unreachable. No time wa
 ## What remains
 
 Without an archive, and for the last 5 s before the loss, a recovery still discards what the survivor lacks, as the runbook says. Every collector that has a segment has its claim, so the latest survivor lacks no stored time.
+
+## `operator-recovery-hides-lost-import`
+
+**Found by** an independent tester (a model) of the operator's tools. After a recovery on the tiebreaker, a lost import was `not_flushed`, and raised no alert: its watermark was lost with its holders.
+
+**Fix.** An ended epoch that was claimed before the recovery, and of which no collector has a watermark or a report, counts as uploaded. It is then `unavailable`, as after a restore, and another capture can still take its time.
+`TestImportWhoseHoldersARecoveryHasLostIsReported` failed before; it also has an interrupted import from after the recovery, which stays `not_flushed`.
+
+**Options**, by reasoning. Recording the end of each import in the catalog costs a command for each, and keeps other captures from the time. Without the condition of no watermark, the gap before each new spool would raise the alert.
+
+**What remains.** If the survivor has an earlier watermark of the epoch, the time after it stays `not_flushed` until it expires.

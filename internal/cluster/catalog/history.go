@@ -4,6 +4,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"kilntrace/internal/cluster/api"
 )
 
 // Each recovery starts a new history of the log, which reuses the indexes of the entries that it has discarded. A history is named by the
@@ -34,6 +36,16 @@ func (s *State) GetRecoveryTime() int64 {
 		return 0
 	}
 	return s.Recoveries[len(s.Recoveries)-1].Time
+}
+
+// GetEndBeforeRecovery returns the end of the time of an ended epoch of a host, unless an import has claimed it since the last Recovery.
+// Otherwise it returns 0.
+func (s *State) GetEndBeforeRecovery(name string, epoch uint64) int64 {
+	spans := s.Hosts[name].listSpansOf(epoch)
+	if len(spans) == 0 || spans[len(spans)-1].End == api.OpenEnd || s.Hosts[name].isRenewedAfter(epoch, s.GetRecoveryTime()) {
+		return 0
+	}
+	return spans[len(spans)-1].End
 }
 
 func (s *State) recordRecovery(recoveredAt int64) {

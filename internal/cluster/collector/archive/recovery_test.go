@@ -1,8 +1,10 @@
 package archive_test
 
 import (
+	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -189,5 +191,42 @@ func TestRecoveredClusterAnswersNothingBeforeItHasReadItsBackup(t *testing.T) {
 		f.bucket.setFaults(bucketFaults{})
 		time.Sleep(time.Second)
 		testutil.NoError(t, f.Nodes[1].SyncCatalog(t.Context()))
+	})
+}
+
+func TestImportWhoseHoldersARecoveryHasLostIsReported(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		configure := func(config *collector.Config) { config.Retention, config.Archive = time.Hour, nil }
+		f := startFixture(t, newMemoryBucket(), configure)
+		f.uploadTiles(imported, 0, 16)
+		time.Sleep(time.Second)
+		f.Stop(0, 1, 2)
+		for _, name := range []string{"segments", "agent-reports.json", "commits.json"} { // the survivor has only the catalog
+			testutil.NoError(t, os.RemoveAll(filepath.Join(f.Directories[0], name)))
+		}
+		testutil.NoError(t, errors.Join(os.RemoveAll(f.Directories[1]), os.RemoveAll(f.Directories[2])))
+		f.configure = func(config *collector.Config) {
+			configure(config)
+			config.RecoverCatalog, config.Join = true, nil
+		}
+		f.Restart(0)
+		f.configure = configure
+		f.Restart(1, 2)
+		f.WaitUntilReady()
+		later := makeEpoch("other", 2, 0, 16)
+		f.uploadTiles(later, 0, 8) // an import that began after the recovery, and is interrupted
+		time.Sleep(35 * time.Second)
+		f.checkAbsent("host", imported.Range(), timeline.Unavailable)
+		f.checkAbsent("other", makeRange(8, 16), timeline.NotFlushed)
+		if pending, err := f.Nodes[0].ListPending(t.Context(), 0); err != nil || len(pending) != 1 || pending[0].Host != "other" {
+			t.Errorf("the pending ranges are %v (%v), expected only that of the later import", pending, err)
+		}
+		status, err := f.Client(0).GetStatus(t.Context(), time.Unix(0, imported.Start), time.Unix(0, imported.End))
+		testutil.NoError(t, err)
+		if hosts := status.Hosts; len(hosts) != 2 || hosts[0].Loss.Range() != imported.Range() || hosts[1].Loss != (api.Loss{}) {
+			t.Errorf("the hosts are %+v, expected the loss of only the earlier import", hosts)
+		}
+		f.uploadTiles(imported, 0, 16)
+		f.checkComplete(imported, 0, 16)
 	})
 }

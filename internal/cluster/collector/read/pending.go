@@ -144,6 +144,9 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 		if p.relay != nil && isReplicating {
 			merged.End = confirmedEnd
 		}
+		if merged.End == 0 && merged.Silence == api.UnknownSilence && len(state.Recoveries) > 0 { // a read decides whether it is lost
+			merged.End = state.GetEndBeforeRecovery(span.host, epochs[i].Epoch)
+		}
 		span.Start = max(span.Start, merged.End)
 		if !span.IsEmpty() {
 			missing := timeline.Missing{Host: span.host, Range: span.Range, Reason: timeline.NotFlushed}

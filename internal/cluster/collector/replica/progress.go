@@ -35,6 +35,16 @@ type Progress struct {
 	PeerEnd int64 `json:",omitempty"`
 	// Uptime is the least time since the restart of a collector that has no current report, or 0 if there is none.
 	Uptime time.Duration `json:",omitempty"`
+	// ClaimedEnd is the catalog.State.GetEndBeforeRecovery of a collector without a watermark.
+	ClaimedEnd int64 `json:",omitempty"`
+}
+
+// GetUploadedEnd returns the watermark, or ClaimedEnd if no collector has any trace of the epoch: a recovery has then lost its holders.
+func (p Progress) GetUploadedEnd() int64 {
+	if p.End == 0 && p.Report == nil {
+		return p.ClaimedEnd
+	}
+	return p.End
 }
 
 // BoundSilentWatermark returns the time up to which a silent collector may hold the only copy of acknowledged segments, or 0. Their
@@ -69,7 +79,7 @@ func (p Progress) IsImporting() bool {
 
 // GetPendingStart returns the time from which the agent may still deliver segments.
 func (p Progress) GetPendingStart() int64 {
-	start := p.End
+	start := p.GetUploadedEnd()
 	switch {
 	case p.IsImporting(): // its batches have no order
 		return 0
@@ -107,6 +117,7 @@ func MergeProgress(merged, others []Progress) {
 		if other.Uptime != 0 {
 			merged[i].Uptime = min(cmp.Or(merged[i].Uptime, other.Uptime), other.Uptime)
 		}
+		merged[i].ClaimedEnd = max(merged[i].ClaimedEnd, other.ClaimedEnd)
 		merged[i].Delivered = slices.Concat(merged[i].Delivered, other.Delivered)
 		merged[i].mergeReport(other)
 	}
@@ -153,8 +164,15 @@ func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]P
 		}
 	}
 	progress := make([]Progress, len(request.Epochs))
+	state := r.cluster.GetState()
+	var names map[store.HostKey]string // only after a recovery
 	for i, key := range request.Epochs {
-		progress[i].Watermark = r.readWatermark(key, request.FenceIndex)
+		if progress[i].Watermark = r.readWatermark(key, request.FenceIndex); progress[i].End == 0 && len(state.Recoveries) > 0 {
+			if names == nil {
+				names = IndexHostNames(state)
+			}
+			progress[i].ClaimedEnd = state.GetEndBeforeRecovery(names[key.Host], key.Epoch)
+		}
 		progress[i].Delivered = r.reports.getDelivered(key)
 		progress[i].PeerEnd = r.BoundPeerWatermarks(key)
 		if report, found := r.reports.getReport(key); found {

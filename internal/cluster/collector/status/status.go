@@ -67,7 +67,7 @@ func (r *Reporter) gatherHostProgress(ctx context.Context, state *catalog.State,
 	for i, host := range hosts {
 		hosts[i].progress, progress = progress[:len(host.spans)], progress[len(host.spans):]
 		for j, span := range host.spans { // no collector may know the watermark of archived time
-			hosts[i].progress[j].End = max(hosts[i].progress[j].End, state.Hosts[host.name].GetArchivedEnd(span.Range))
+			hosts[i].progress[j].End = max(hosts[i].progress[j].GetUploadedEnd(), state.Hosts[host.name].GetArchivedEnd(span.Range))
 		}
 	}
 	return hosts
