@@ -30,7 +30,7 @@ func TestMajorityOfASplitAnswersAtOnce(t *testing.T) {
 				s.checkResponses(t, healTime+5*time.Second, duration, time.Second, trace.Complete)
 				time.Sleep(time.Second)
 				s.checkPackets(3)
-				s.checkAnswers(0)
+				s.checkAnswers()
 			})
 		})
 	}
@@ -52,7 +52,7 @@ func TestCollectorThatDropsPacketsIsAvoided(t *testing.T) {
 				s.checkResponses(t, 3*time.Second, faultTime, 250*time.Millisecond, trace.Complete)
 				s.checkResponses(t, faultTime, faultTime+3*time.Second, 5*time.Second, trace.Complete, trace.Partial)
 				s.checkResponses(t, faultTime+3*time.Second, duration, 250*time.Millisecond, trace.Complete)
-				s.checkAnswers(0)
+				s.checkAnswers()
 			})
 		})
 	}

@@ -32,7 +32,7 @@ func TestLossOfOneOfTwoCentresNeedsNoOperator(t *testing.T) {
 		s.checkResponses(t, faultTime+3*time.Second, duration, time.Second, trace.Complete)
 		time.Sleep(10 * time.Second)
 		s.checkPackets(surviving[0])
-		s.checkAnswers(surviving[1])
+		s.checkAnswers()
 		if counts := s.countCopies(); counts[1] > 0 {
 			t.Errorf("the segments by number of copies are %v, expected none with only one", counts)
 		}
@@ -52,6 +52,6 @@ func TestLossOfTheLargerCentreWithItsHostsLeavesQueriesPrompt(t *testing.T) {
 		waitForResponses()
 		s.checkResponses(t, faultTime, faultTime+5*time.Second, 5*time.Second, trace.Complete, trace.Partial)
 		s.checkResponses(t, faultTime+5*time.Second, duration, time.Second, trace.Complete, trace.Partial)
-		s.checkAnswers(1)
+		s.checkAnswers()
 	})
 }

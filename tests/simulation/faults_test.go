@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/memnet"
 	"kilntrace/internal/engine/trace"
@@ -20,8 +21,17 @@ var (
 	seedCount = flag.Uint64("seeds", 3, "the number of its seeds")
 )
 
+// settlingTime is how long a collector counts as impaired after its fault has ended.
+const settlingTime = 3 * time.Second
+
+// impairment is a fault of collectors, with times from captureStart.
+type impairment struct {
+	collectors []*memnet.Machine
+	start, end time.Duration
+}
+
 // injectFault injects one random fault, and undoes it after duration. At most one fault of a schedule may lose a disk.
-func (s *site) injectFault(random *rand.Rand, duration time.Duration, mayLoseDisk bool) {
+func (s *site) injectFault(random *rand.Rand, duration time.Duration, mayLoseDisk bool) impairment {
 	index, all := random.IntN(s.collectorCount), slices.Concat(s.Machines, s.agents)
 	one := s.Machines[index : index+1]
 	faults := []func(){
@@ -45,11 +55,43 @@ func (s *site) injectFault(random *rand.Rand, duration time.Duration, mayLoseDis
 	}
 	kind := random.IntN(len(faults))
 	s.t.Logf("fault %d of collector %d at %v for %v", kind, index, time.Since(captureStart), duration)
+	result := impairment{collectors: one, start: time.Since(captureStart)}
+	switch kind {
+	case 5: // only agents
+		result.collectors = nil
+	case 4, 6:
+		result.collectors = s.Machines
+	}
 	faults[kind]()
 	time.Sleep(duration)
 	if s.Heal(); s.Nodes[index] == nil {
 		s.Restart(index)
 	}
+	result.end = time.Since(captureStart) + settlingTime
+	return result
+}
+
+// checkAvailability checks that a collector answers, and misses no acknowledged range, while at most one other is impaired.
+func (s *site) checkAvailability(impairments []impairment) {
+	checkedCount := 0
+	for _, next := range s.responses {
+		impaired := map[*memnet.Machine]bool{}
+		for _, fault := range impairments {
+			for _, machine := range fault.collectors {
+				if fault.start <= next.sentAt+next.latency && next.sentAt < fault.end {
+					impaired[machine] = true
+				}
+			}
+		}
+		if len(impaired) > 1 || impaired[s.Machines[next.collector]] {
+			continue
+		}
+		if checkedCount++; next.answer == nil || next.answer.Status == trace.Refused ||
+			slices.ContainsFunc(next.answer.Missing, func(missing trace.Missing) bool { return missing.Reason == string(timeline.Unavailable) }) {
+			s.t.Errorf("the query of collector %d at %v got %.300s beside %d impaired collectors", next.collector, next.sentAt, fmt.Sprint(next.answer), len(impaired))
+		}
+	}
+	s.t.Logf("%d of %d queries had to be answered", checkedCount, len(s.responses))
 }
 
 func TestPromisesHoldUnderSeededFaults(t *testing.T) {
@@ -65,15 +107,17 @@ func TestPromisesHoldUnderSeededFaults(t *testing.T) {
 				}
 				s := startSite(t, options)
 				waitForResponses := s.sendQueries([]int{0, 1, 2}, 3*time.Second, duration)
+				var impairments []impairment
 				for count := 0; time.Since(captureStart) < duration; count++ {
 					time.Sleep(time.Duration(random.IntN(3000)) * time.Millisecond)
-					s.injectFault(random, time.Duration(500+random.IntN(8000))*time.Millisecond, count == 0)
+					impairments = append(impairments, s.injectFault(random, time.Duration(500+random.IntN(8000))*time.Millisecond, count == 0))
 				}
 				waitForResponses()
 				sleepUntil(70 * time.Second)
 				s.checkResponses(t, 0, duration, 10*time.Second, trace.Complete, trace.Partial, trace.Refused, "error")
+				s.checkAvailability(impairments)
 				s.checkPackets(random.IntN(s.collectorCount))
-				s.checkAnswers(0)
+				s.checkAnswers()
 				if counts := s.countCopies(); counts[1]+counts[2] > 0 {
 					t.Errorf("the segments by number of copies are %v, expected none with fewer than 3", counts)
 				}

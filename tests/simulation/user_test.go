@@ -2,14 +2,17 @@ package simulation_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
@@ -17,10 +20,11 @@ const queryInterval = 400 * time.Millisecond
 
 // response is the outcome of one query.
 type response struct {
-	request trace.Query
-	sentAt  time.Duration // from captureStart
-	latency time.Duration
-	answer  *trace.Answer // nil after an error
+	request   trace.Query
+	collector int
+	sentAt    time.Duration // from captureStart
+	latency   time.Duration
+	answer    *trace.Answer // nil after an error
 }
 
 func (r response) getStatus() trace.Status {
@@ -36,14 +40,15 @@ func (s *site) sendQueries(collectors []int, age, end time.Duration) (waitForRes
 	var requests sync.WaitGroup
 	requests.Go(func() {
 		for count := 0; time.Since(captureStart) < end; count++ {
-			client, sentAt := s.Client(collectors[count%len(collectors)]), time.Since(captureStart)
+			collector := collectors[count%len(collectors)]
+			client, sentAt := s.Client(collector), time.Since(captureStart)
 			window := makeRange(sentAt-age-100*time.Millisecond, sentAt-age)
 			requests.Go(func() {
 				request := trace.Query{Start: trace.Time(window.Start), End: trace.Time(window.End)}
 				answer, _ := client.Explain(s.t.Context(), request, "")
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				s.responses = append(s.responses, response{request, sentAt, time.Since(captureStart) - sentAt, answer})
+				s.responses = append(s.responses, response{request, collector, sentAt, time.Since(captureStart) - sentAt, answer})
 			})
 			time.Sleep(queryInterval)
 		}
@@ -83,9 +88,20 @@ func (s *site) checkResponses(t testing.TB, start, end, maxLatency time.Duration
 	}
 }
 
-// checkAnswers checks that each complete answer is that of a new engine on the packets that a collector has now.
-func (s *site) checkAnswers(index int) {
-	engine, comparedCount := s.workload.NewEngine(s.t, s.Nodes[index], query.Options{}), 0
+// replayedSource has the packets of the workload that the agents replay. Like a live tap, it also covers idle time.
+type replayedSource struct{ site *site }
+
+// ReadWindow implements capture.Source.
+func (r replayedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (window capture.Window, err error) {
+	if span = span.Intersect(makeRange(0, r.site.duration)); !span.IsEmpty() {
+		window, err = r.site.workload.Captures.ReadWindow(ctx, host, span)
+	}
+	return capture.Window{Frames: window.Frames}, err
+}
+
+// checkAnswers checks that each complete answer is that of a new engine on the packets of the workload.
+func (s *site) checkAnswers() {
+	engine, comparedCount := s.workload.NewEngine(s.t, replayedSource{s}, query.Options{}), 0
 	for _, next := range s.responses {
 		if next.getStatus() != trace.Complete {
 			continue
