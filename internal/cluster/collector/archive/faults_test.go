@@ -108,12 +108,21 @@ func runSchedule(t *testing.T, seed uint64) {
 	f.waitForEviction("b")
 	f.waitForEviction("c")
 	time.Sleep(time.Second)
-	for _, cluster := range []*fixture{f, startFixture(t, f.bucket, f.configure)} {
+	successor := startFixture(t, f.bucket, f.configure)
+	for _, cluster := range []*fixture{f, successor} {
 		cluster.checkComplete(epochs[0], 2, 4)
 		for _, epoch := range epochs {
 			cluster.checkComplete(epoch, firstPeriodEnd, scheduleTileCount)
 		}
 	}
+	// Under scheduleRetention the successor deletes the rest, but not the time of the hold that it has restored.
+	f.Stop(0, 1, 2)
+	successor.configure = func(config *collector.Config) { config.ArchiveRetention = scheduleRetention }
+	successor.restartAll()
+	time.Sleep(2 * scheduleRetention)
+	successor.restartAll() // empties the caches
+	successor.checkComplete(epochs[0], 2, 4)
+	successor.checkAbsent("b", makeRange(0, scheduleTileCount), timeline.Expired)
 }
 
 func TestFaultSchedulesLoseNothing(t *testing.T) {
