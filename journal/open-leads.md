@@ -10,7 +10,6 @@ Each was seen once, or only read in the code, by an independent tester (a model)
 - Seed 104008 of the random application has three false incidents at 0.9 or more.
 - `FindUnansweredWrite` may open a false block where a round trip exceeds 250 ms.
 - The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident. A PostgreSQL CancelRequest reads as `aborted`. A hidden call's status 500 is ignored if its spans lack an error tag.
-- `kilnsim faults --previous` with `overload` reports `wrong-missing` for seeds 105200, 105202 and 105203. The ranges are those of the release's reduced answers, so the checker may be wrong.
 
 **Other**
 - After a recovery, a superseded epoch is listed as `live` again. The gap before a new spool's takeover later reads `expired`.
