@@ -156,6 +156,17 @@ func (h Host) dropAdopted(previous Host) []Span {
 	return subtractFromSpans(h.Adoptable, h.listForeign(previous))
 }
 
+// FindDiscardedTakeover returns the open Adoptable time of an epoch that owns the time before it, and the live epoch that has it instead.
+// It does not set the Host of the former.
+func (h Host) FindDiscardedTakeover() (successor api.Epoch, previous uint64, found bool) {
+	if len(h.Adoptable) == 0 || len(h.Spans) < 2 {
+		return successor, 0, false
+	}
+	adoptable, adopted, live := h.Adoptable[len(h.Adoptable)-1], h.Spans[len(h.Spans)-2], h.Spans[len(h.Spans)-1]
+	return api.Epoch{ID: adoptable.Epoch, Start: adoptable.Start, End: adoptable.End}, live.Epoch,
+		live.End == api.OpenEnd && live.Range == adoptable.Range && adopted.Epoch == adoptable.Epoch && live.Epoch != adoptable.Epoch
+}
+
 // applyAdoption gives the epoch of stored its Host.Adoptable time, and ends the eviction of the time that it owns.
 func (s *State) applyAdoption(stored EpochRanges) {
 	host, found := s.Hosts[stored.Host]

@@ -230,3 +230,38 @@ func TestImportWhoseHoldersARecoveryHasLostIsReported(t *testing.T) {
 		f.checkComplete(imported, 0, 16)
 	})
 }
+
+func TestRecoveryListsTheEpochThatHasTakenOverAsLive(t *testing.T) {
+	for name, hasReturned := range map[string]bool{"both agents are silent": false, "the earlier agent has returned": true} {
+		t.Run(name, func(t *testing.T) {
+			collectortest.RunVirtual(t, func(t *testing.T) {
+				f, earlier, later := startFixture(t, newMemoryBucket(), nil), makeLiveEpoch("host", 1), makeLiveEpoch("host", 2)
+				later.Start = makeRange(8, 8).Start
+				f.uploadTiles(earlier, 0, 8)
+				time.Sleep(time.Second)
+				f.Stop(0)
+				f.uploadTiles(later, 8, 16)
+				time.Sleep(time.Second)
+				f.bucket.failRequests(errOutage) // uploads precede the restoration
+				f.recoverCatalog()
+				expected := later
+				if hasReturned {
+					f.uploadTiles(earlier, 16, 20)
+					expected = earlier
+				}
+				f.bucket.setFaults(bucketFaults{})
+				time.Sleep(2 * retention)
+				epochs, err := f.Client(0).ListEpochs(t.Context(), "host")
+				testutil.NoError(t, err)
+				if last := epochs[len(epochs)-1]; last.Epoch != api.FormatEpoch(expected.ID) || !last.End.IsZero() {
+					t.Errorf("the epochs are %v, expected %d to be live", epochs, expected.ID)
+				}
+				f.checkComplete(earlier, 0, 8)
+				f.checkComplete(later, 8, 16)
+				if hasReturned {
+					f.checkComplete(earlier, 16, 20)
+				}
+			})
+		})
+	}
+}

@@ -84,3 +84,25 @@ func (s *Service) findReleasedRange(state *catalog.State) (epoch api.Epoch, foun
 	}
 	return epoch, false
 }
+
+// repeatTakeovers, on the leader, repeats each takeover of a live epoch that a recovery has discarded, unless the previous epoch has
+// uploaded later time. It runs until ctx ends.
+func (s *Service) repeatTakeovers(ctx context.Context) {
+	isOutdated := map[api.Epoch]bool{}
+	for wait.SleepUntilTick(ctx, endCheckInterval) {
+		state := s.cluster.GetState()
+		if len(state.Recoveries) == 0 || state.IsRecovering() || !s.cluster.IsLeader() {
+			continue
+		}
+		for name, host := range state.Hosts {
+			epoch, previous, found := host.FindDiscardedTakeover()
+			if epoch.Host = name; !found || isOutdated[epoch] {
+				continue
+			}
+			progress, err := s.gatherEpochWatermark(ctx, name, previous)
+			if isOutdated[epoch] = progress.End > epoch.Start; err == nil && !isOutdated[epoch] {
+				_ = s.claimRange(ctx, state, catalog.Claim{Epoch: epoch}) // after an error, the next iteration tries again
+			}
+		}
+	}
+}

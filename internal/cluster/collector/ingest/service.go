@@ -104,6 +104,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer loops.Wait()
 	loops.Go(func() { s.copyWatermarks(ctx) })
 	loops.Go(func() { s.restoreEndedEpochs(ctx) })
+	loops.Go(func() { s.repeatTakeovers(ctx) })
 	loops.Go(func() { s.closeDisputes(ctx) })
 	s.balanceOwners(ctx)
 }
