@@ -30,3 +30,8 @@ A lead from a reading, which `TestMountDuringTheVerificationOfAnEvictionLosesNot
 
 **Cause and fix.** The rewrite required a restored predecessor, and ran once in each process. It now runs in each round while the archive has the cluster's marker.
 `TestEmptyArchiveThatReplacesALostOneGetsWhatTheCollectorsHave` failed before. In such an archive it costs one listing in ten minutes for each period with unevicted time.
+
+## An unmount during a backup
+
+A lead of the same tester. A directory that was unmounted between the listing and the write got a backup, so the mount point passed for the archive. In `TestUnmountDuringABackupDoesNotMakeTheMountPointAnArchive`, all 48 copies were then evicted to it.
+The leader now lists the backups again after a write, and deletes its own if the earlier ones are gone. An `outlived` object no longer identifies the archive. It costs one listing for each backup. A crash between the write and that listing still leaves the backup.

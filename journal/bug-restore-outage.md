@@ -17,3 +17,9 @@ Listed as `restore-outage` after independent tests (by models) of the restore. A
 **Cost.** Availability, in a double fault: a new cluster with credentials takes no upload, and a recovered one answers nothing, while the archive is down. A restart without `--archive` ends either wait.
 
 **What remains.** A recovered cluster takes uploads during the outage, also from an agent whose revocation only the backup has: it cannot tell that agent from the others, and a fault of the archive must not stop a running ingest.
+
+## An upgrade during an outage refused every query
+
+A lead of an independent tester (a model) of the operator's tools. If protocol 5 had attached the archive but never written a backup, the upgraded catalog looked like one in the middle of its first restoration.
+The upgrade now records the attachment, and the cluster serves while it repeats that restoration. With the programs of `43e9737f`, an S3 store that refused writes, and then an upgrade during its outage, a query was `refused` before and `complete` after the fix.
+`TestAttachmentWithoutABackupOutlastsTheUpgrade` checks the record; it uses the new function, so it cannot run on the earlier code.

@@ -58,3 +58,10 @@ Without an archive, and for the last 5 s before the loss, a recovery still disca
 **Options**, by reasoning. Recording the end of each import in the catalog costs a command for each, and keeps other captures from the time. Without the condition of no watermark, the gap before each new spool would raise the alert.
 
 **What remains.** If the survivor has an earlier watermark of the epoch, the time after it stays `not_flushed` until it expires.
+
+## A superseded epoch was live again
+
+A lead of an independent tester (a model), which `TestRecoveryListsTheEpochThatHasTakenOverAsLive` reproduced. The adoption gave the later epoch only the time of its segments, so the open end stayed with the earlier one until the later agent uploaded.
+The leader now repeats that takeover by the ordinary protocol, unless the earlier epoch has uploaded later time. Giving it the open end in the adoption was rejected by reasoning: the catalog does not know whether the earlier agent has uploaded since.
+
+**What remains.** Downtime of the later epoch can read `not_flushed` instead of `not_captured`. A random history showed that in 4 of 4 runs of `9cb19daf`, and as often with this fix.

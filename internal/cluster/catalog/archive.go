@@ -41,6 +41,8 @@ type Archive struct {
 
 	// RestoredIndex is the index of the last Restoration with a Result.
 	RestoredIndex uint64 `json:",omitempty"`
+	// PrecedesProtocol6 says that an earlier protocol has attached it. No command's effect depends on it.
+	PrecedesProtocol6 bool `json:",omitempty"`
 	Ancestry
 }
 

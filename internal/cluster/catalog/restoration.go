@@ -31,6 +31,10 @@ func (s *State) IsAttached() bool {
 	return s.Archive != nil && (s.Archive.RestoredIndex > 0 || s.Archive.BackupIndex > 0 || !s.HasProtocol6())
 }
 
+// HasAttachment is IsAttached, or an attachment under an earlier protocol without a backup. The first series is then repeated, but s has
+// what that protocol has taken over.
+func (s *State) HasAttachment() bool { return s.IsAttached() || s.GetArchive().PrecedesProtocol6 }
+
 // IsRecovering reports whether the cluster's own backup may have changes that a recovery has discarded.
 func (s *State) IsRecovering() bool { return s.RecoveryIndex > s.GetArchive().RestoredIndex }
 

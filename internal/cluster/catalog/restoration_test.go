@@ -319,3 +319,14 @@ func TestMoveAndEvictionExcludeEachOther(t *testing.T) {
 		t.Errorf("after an eviction and a move, IsMarked is %t and HasEvicted %t", evicted.Archive.IsMarked, evicted.HasEvicted())
 	}
 }
+
+func TestAttachmentWithoutABackupOutlastsTheUpgrade(t *testing.T) {
+	upgrade := Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion}}
+	earlier := &State{ClusterID: "cluster", Protocol: 5}
+	if upgraded := applyNext(earlier, Command{Archive: &ArchiveUpdate{Attach: &Backup{}}}, upgrade); !upgraded.HasAttachment() || !upgraded.NeedsRestoration() {
+		t.Errorf("HasAttachment is %t and NeedsRestoration %t, expected both", upgraded.HasAttachment(), upgraded.NeedsRestoration())
+	}
+	if applyNext(earlier, upgrade, Command{Archive: &ArchiveUpdate{Restore: &Restoration{}}}).HasAttachment() {
+		t.Error("a part of the first restoration counts as an attachment")
+	}
+}

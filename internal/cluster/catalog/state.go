@@ -264,6 +264,10 @@ func (s *State) applyUpgrade(upgrade Upgrade) {
 			}
 			s.Hosts[name] = host
 		}
+		if s.Archive != nil {
+			s.Archive = new(*s.Archive)
+			s.Archive.PrecedesProtocol6 = true
+		}
 	}
 }
 

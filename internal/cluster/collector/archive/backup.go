@@ -92,10 +92,9 @@ func (s *Service) recordOutlived(ctx context.Context, state *catalog.State, list
 // is not mounted. The error is then errOtherLocation.
 func (s *Service) listBackups(ctx context.Context, state *catalog.State) (backupListing, error) {
 	names, err := s.listNames(ctx, backupDirectory)
-	listing, isKnown := backupListing{map[string][]backupObject{}, names}, false
+	listing := backupListing{map[string][]backupObject{}, names}
 	for _, name := range names {
 		id, description, _ := strings.Cut(name, ".")
-		isKnown = isKnown || name == state.ClusterID || id == state.ClusterID && !state.GetArchive().IsMarked
 		backup := backupObject{clusterID: id}
 		_, err := fmt.Sscanf(description, backupNameFormat, &backup.writtenAt, &backup.size, &backup.checksum)
 		if err == nil && path.Base(backup.getKey()) == name && backup.size > 0 && backup.size <= maxBackupSize {
@@ -105,9 +104,11 @@ func (s *Service) listBackups(ctx context.Context, state *catalog.State) (backup
 	for _, backups := range listing.byCluster {
 		slices.SortFunc(backups, func(a, b backupObject) int { return cmp.Compare(b.writtenAt, a.writtenAt) })
 	}
+	hasMarker := slices.Contains(names, state.ClusterID)
 	if err == nil {
-		s.hasMarker.Store(slices.Contains(names, state.ClusterID))
+		s.hasMarker.Store(hasMarker)
 	}
+	isKnown := hasMarker || len(listing.byCluster[state.ClusterID]) > 0 && !state.GetArchive().IsMarked
 	if err == nil && !isKnown && state.GetArchive().BackupIndex > 0 {
 		err = fmt.Errorf("%w; check its URL and its mount; to continue with this archive, and restore the other backups in it, create the empty object %s",
 			errOtherLocation, getMarkerKey(state))
@@ -184,7 +185,8 @@ func (s *Service) updateBackup(ctx context.Context) error {
 		if len(backups) > 0 { // an earlier leader's clock may have been ahead
 			current.writtenAt = max(writtenAt, backups[0].writtenAt+1)
 		}
-		if err := s.putVerified(ctx, current.getKey(), data); err != nil {
+		putErr := s.putVerified(ctx, current.getKey(), data)
+		if err := cmp.Or(s.deleteIfMisplaced(ctx, current, backups), putErr); err != nil {
 			return err
 		}
 		for _, oldest := range backups[min(len(backups), keptBackupCount-1):] {
@@ -198,6 +200,19 @@ func (s *Service) updateBackup(ctx context.Context) error {
 		_, err = s.proposeUpdate(ctx, catalog.ArchiveUpdate{BackupIndex: state.Index})
 	}
 	return err
+}
+
+// deleteIfMisplaced deletes written, and fails, if its location has none of the earlier backups that were listed before its write. A
+// directory that was unmounted meanwhile would otherwise pass for the archive.
+func (s *Service) deleteIfMisplaced(ctx context.Context, written backupObject, earlier []backupObject) error {
+	if len(earlier) == 0 {
+		return nil
+	}
+	names, err := s.listNames(ctx, backupDirectory)
+	if err != nil || slices.ContainsFunc(earlier, func(backup backupObject) bool { return slices.Contains(names, path.Base(backup.getKey())) }) {
+		return err
+	}
+	return errors.Join(errOtherLocation, s.deleteObject(ctx, written.getKey()))
 }
 
 // lacksBackup reports whether the catalog knows no backup, or none since an addition before cutoff, in Unix seconds.

@@ -66,3 +66,33 @@ func TestEmptyArchiveThatReplacesALostOneGetsWhatTheCollectorsHave(t *testing.T)
 		startFixture(t, f.bucket, configure).checkComplete(imported, 0, 16)
 	})
 }
+
+// unmountingBucket has no objects from the first write of a backup on at which isArmed.
+type unmountingBucket struct {
+	*memoryBucket
+	isArmed atomic.Bool
+}
+
+func (b *unmountingBucket) PutObject(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, "catalogs/") && b.isArmed.Swap(false) {
+		b.replaceObjects(map[string][]byte{})
+	}
+	return b.memoryBucket.PutObject(ctx, key, data)
+}
+
+func TestUnmountDuringABackupDoesNotMakeTheMountPointAnArchive(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		bucket := &unmountingBucket{memoryBucket: newMemoryBucket()}
+		f := startFixture(t, bucket.memoryBucket, func(config *collector.Config) { config.Archive = bucket })
+		time.Sleep(2 * time.Second)
+		bucket.isArmed.Store(true)
+		f.uploadTiles(makeEpoch("other", 2, 0, 1), 0, 1)
+		collectortest.WaitUntil(t, "the leader writes a backup", func() bool { return !bucket.isArmed.Load() })
+		time.Sleep(time.Second)
+		f.uploadTiles(imported, 0, 16)
+		time.Sleep(3 * retention)
+		if objectCount, copyCount := len(bucket.getObjects("")), f.countLocalSegments("host"); objectCount > 0 || copyCount != 3*16 {
+			t.Errorf("the mount point has %d objects and the collectors %d copies, expected 0 and 48", objectCount, copyCount)
+		}
+	})
+}

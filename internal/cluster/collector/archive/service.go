@@ -152,8 +152,8 @@ func (s *Service) IsRestorationPending(state *catalog.State) bool {
 // CheckAttachment fails while the catalog has only a part of the backups or awaits its own, and while a collector that has just started may lack them.
 func (s *Service) CheckAttachment() error {
 	state := s.cluster.GetState()
-	isPartial := state.Archive != nil && (!state.IsAttached() || isAwaitingOwnBackup(state))
-	if s.Bucket != nil && (isPartial || (!state.IsAttached() || state.IsRecovering()) && time.Since(s.startedAt) < attachTimeout) {
+	isPartial := state.Archive != nil && (!state.HasAttachment() || isAwaitingOwnBackup(state))
+	if s.Bucket != nil && (isPartial || (!state.HasAttachment() || state.IsRecovering()) && time.Since(s.startedAt) < attachTimeout) {
 		return errNotRestored
 	}
 	return nil
@@ -164,11 +164,11 @@ func (s *Service) CheckAttachment() error {
 func (s *Service) CheckRestored(isUpload bool) error {
 	state := s.cluster.GetState()
 	switch {
-	case s.Bucket == nil || s.hasNoBackups.Load() && !state.IsRecovering() || state.IsAttached() && !state.IsRecovering():
+	case s.Bucket == nil || s.hasNoBackups.Load() && !state.IsRecovering() || state.HasAttachment() && !state.IsRecovering():
 		return nil
 	case !isUpload && state.Archive != nil && isAwaitingOwnBackup(state):
 		return errNotRestored
-	case (isUpload || state.IsAttached() || len(state.Changes) > 0) && time.Since(s.startedAt) >= attachTimeout:
+	case (isUpload || state.HasAttachment() || len(state.Changes) > 0) && time.Since(s.startedAt) >= attachTimeout:
 		return nil
 	}
 	return errNotRestored
@@ -178,7 +178,7 @@ func (s *Service) CheckRestored(isUpload bool) error {
 // interrupt, so it admits agents no sooner than users.
 func (s *Service) CheckRevocations(isUpload bool) error {
 	state := s.cluster.GetState()
-	return s.CheckRestored(isUpload && (state.IsAttached() || len(state.Hosts) > 0))
+	return s.CheckRestored(isUpload && (state.HasAttachment() || len(state.Hosts) > 0))
 }
 
 // Run archives segments, and on the leader also writes backups and expires objects, until ctx ends.

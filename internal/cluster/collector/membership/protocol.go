@@ -44,8 +44,11 @@ func (r *retirementTimer) isRecent(retiredCount int, now time.Time) bool {
 func (c *Cluster) upgradeCatalog(ctx context.Context) {
 	var retirements retirementTimer
 	warning := rate.Sometimes{Interval: upgradeWarningInterval}
-	for c.GetState().Protocol < api.ProtocolVersion && wait.SleepUntilTick(ctx, upgradeInterval) {
+	for wait.SleepUntilTick(ctx, upgradeInterval) {
 		state := c.GetState()
+		if state.Protocol >= api.ProtocolVersion {
+			return
+		}
 		isRetiring, outdated := retirements.isRecent(len(state.Retired), time.Now()), c.listOutdated(state)
 		if len(outdated) > 0 {
 			warning.Do(func() {
