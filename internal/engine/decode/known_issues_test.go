@@ -49,40 +49,18 @@ func TestMultiplexedOpaqueCallsToAHungServerStayApart(t *testing.T) {
 	testutil.ExpectFailure(t, "opaque-multiplexing", func(t testing.TB) { checkExchangeText(t, result, expected) })
 }
 
-func TestSingleTicketAfterAFullHandshakeIsNoReply(t *testing.T) {
-	const replyDelay = 700 * millisecond
-	getReplyDelay := func(ticketCount int) time.Duration {
-		result := decodeConversation(t, opaquePort, func(s *session) {
+// The captures are those of a server without tickets whose client has its reply and keeps the connection.
+func TestSoleTicketOfAnUnknownServerIsNoReply(t *testing.T) {
+	decodeHang := func(ticketCount int) Tap {
+		return decodeConversation(t, opaquePort, func(s *session) {
 			s.sendTLSHandshake("", "")
 			s.sendWrite(toServer, encodeRecord(23, 90))
-			for range ticketCount {
-				s.sendWrite(toClient, encodeRecord(23, 250))
-			}
-			s.advanceTime(replyDelay)
-			s.sendWrite(toClient, encodeRecord(23, 70))
+			s.sendWrite(toClient, strings.Repeat(encodeRecord(23, 250), ticketCount))
 		})
-		if exchanges := describeExchanges(result); exchanges != "call:reply" {
-			t.Fatalf("with %d tickets the exchanges are %q, expected one call with its reply", ticketCount, exchanges)
-		}
-		return time.Duration(result.Events[1].Time - result.Events[0].Time)
 	}
-	checkDelay := func(t testing.TB, delay time.Duration) {
-		if delay < replyDelay {
-			t.Errorf("the reply follows its call by %v, expected %v", delay, replyDelay)
-		}
-	}
-	checkDelay(t, getReplyDelay(2))
-	delay := getReplyDelay(1)
-	testutil.ExpectFailure(t, "tls-tickets", func(t testing.TB) { checkDelay(t, delay) })
-}
-
-func TestOnlyCallOfAResumedSessionWithoutATicketHasItsReply(t *testing.T) {
-	result := decodeConversation(t, opaquePort, func(s *session) {
-		s.sendTLSHandshake(preSharedKeyExtension, "")
-		s.sendRecords(90, 250)
-		s.closeConnection(toServer)
-	})
-	testutil.ExpectFailure(t, "tls-tickets", func(t testing.TB) { checkExchangeText(t, result, "call:reply") })
+	checkExchangeText(t, decodeHang(2), "call")
+	result := decodeHang(1)
+	testutil.ExpectFailure(t, "tls-tickets", func(t testing.TB) { checkExchangeText(t, result, "call") })
 }
 
 // Every call fails, and the capture starts after the status has entered the dynamic table.

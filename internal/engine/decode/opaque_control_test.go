@@ -8,6 +8,7 @@ import (
 
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // sendTLSHandshake is a handshake of TLS 1.3 whose ServerHello has extensions, and whose Finished is followed by the records of tail.
@@ -30,7 +31,9 @@ func (s *session) sendTLSHellos(clientHello, extensions, tail string) {
 	s.sendWrite(toServer, encodeRecord(20, 1)+encodeRecord(23, 53))
 }
 
-const preSharedKeyExtension = "\x00\x29\x00\x02\x00\x00"
+const preSharedKeyExtension, terminate = "\x00\x29\x00\x02\x00\x00", "X\x00\x00\x00\x04"
+
+var paddedAlert = encodeRecord(23, 35)
 
 func (s *session) sendRecords(requestSize, responseSize int) {
 	s.sendWrite(toServer, encodeRecord(23, requestSize))
@@ -61,6 +64,81 @@ var controlConversations = map[string]struct {
 		s.advanceTime(8 * millisecond)
 		s.closeConnection(toClient)
 	}, "call:reply 75"},
+	"the server closes slowly after Terminate, and the client later": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, terminate)
+		s.advanceTime(400 * millisecond)
+		s.closeConnection(toClient)
+	}, "call:reply 75"},
+	"the client closes slowly after Terminate, and the server later": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, terminate)
+		s.advanceTime(20 * millisecond)
+		s.sendSegment(toServer, packet.FIN|packet.ACK, "")
+		s.advanceTime(300 * millisecond)
+		s.sendSegment(toClient, packet.FIN|packet.ACK, "")
+	}, "call:reply 75"},
+	"the server closes TLS slowly after Terminate": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, encodeRecord(23, 22))
+		s.advanceTime(300 * millisecond)
+		s.sendWrite(toClient, closeNotice)
+		s.closeConnection(toClient)
+	}, "call:reply 75"},
+	"timeout of a command without an argument": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, "PING\r\n")
+		s.advanceTime(100 * millisecond)
+		s.closeConnection(toServer)
+	}, "call:reply call 75"},
+	"the server dies among commands without an argument": {func(s *session) {
+		s.sendWrite(toServer, "PING\r\n")
+		s.advanceTime(600 * millisecond)
+		s.sendWrite(toClient, "+PONG\r\n")
+		s.sendWrite(toServer, "PING\r\n")
+		s.advanceTime(400 * millisecond)
+		s.closeConnection(toClient)
+	}, "call:reply call:aborted 7"},
+	"a reset after a command without an argument": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, "PING\r\n")
+		s.advanceTime(400 * millisecond)
+		s.sendSegment(toClient, packet.RST|packet.ACK, "")
+	}, "call:reply call:aborted 75"},
+	"request in two writes around the tickets": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendWrite(toServer, encodeRecord(23, 90))
+		s.sendWrite(toClient, encodeRecord(23, 250)+encodeRecord(23, 250))
+		s.sendRecords(40, 70)
+	}, "call:reply 75"},
+	"tickets that differ by a cipher block": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendWrite(toServer, encodeRecord(23, 90))
+		s.sendWrite(toClient, encodeRecord(23, 250)+encodeRecord(23, 266))
+	}, "call"},
+	"only call of a resumed session without a ticket": {func(s *session) {
+		s.sendTLSHandshake(preSharedKeyExtension, "")
+		s.sendRecords(90, 250)
+		s.closeConnection(toServer)
+	}, "call:reply 255"},
+	"idle resumed session without a ticket": {func(s *session) {
+		s.sendTLSHandshake(preSharedKeyExtension, "")
+		s.sendRecords(90, 70)
+	}, "call:reply 75?"},
+	"padded alerts long after the handshake": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, paddedAlert)
+		s.sendWrite(toServer, paddedAlert)
+		s.sendWrite(toClient, closeNotice)
+		s.advanceTime(300 * millisecond)
+		s.closeConnection(toServer)
+	}, "call:reply 75"},
+	"messages of the size of a padded alert": {func(s *session) {
+		for range 2 {
+			s.sendRecords(35, 35)
+		}
+		s.closeConnection(toServer)
+	}, "call:reply call:reply 40 40"},
 	"short last request": {func(s *session) {
 		for range 2 {
 			s.sendWrite(toServer, "GET a\r\n")

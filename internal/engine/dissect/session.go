@@ -43,6 +43,8 @@ type Findings struct {
 	OpenCalls []OpenCall
 	// HasUnfinishedReply says that the last reply lacks the end of its body.
 	HasUnfinishedReply bool
+	// AnswersCloseNotice says, by flow.Direction, that a sender has closed in answer to a notice above TCP, such as the close_notify of TLS.
+	AnswersCloseNotice [2]bool
 	// IsIdle says that no call is open, so that a close ends none.
 	IsIdle bool
 	// LacksMessageEnd says that a message of Span is incomplete, and that a peer's tap may hold its rest in a later tile.

@@ -159,8 +159,8 @@ func (s *Session) FindFirstClose(direction flow.Direction) *Closing {
 	}
 	closing, other := s.GetSender(direction).Close, s.GetSender(direction.Reverse())
 	switch {
-	case closing == nil:
-	case other.Close != nil && other.Close.isHalfClose && closing.First-s.findEarliestAnswer(other.Close) > MaxWriteGap:
+	case closing == nil, s.AnswersCloseNotice[direction]:
+	case s.AnswersCloseNotice[direction.Reverse()], other.Close != nil && other.Close.isHalfClose && closing.First-s.findEarliestAnswer(other.Close) > MaxWriteGap:
 		return closing
 	case other.payloadEnd != MinPosition && closing.Segment.Flags&packet.ACK != 0 && len(s.Streams[direction.Reverse()].Ranges) > 0 &&
 		closing.Segment.Acknowledgement == uint32(other.payloadEnd+finLength): // even if the tap has missed that FIN

@@ -26,7 +26,7 @@ func (m *machine) isBacklog(calls []exchange, reply burst, index int) bool {
 	if index > 0 && size == len(calls)*(m.returned[index-1].End-m.returned[index-1].Start) {
 		return true
 	}
-	if !slices.ContainsFunc(calls[:len(calls)-1], func(e exchange) bool { return measureContent(m.requests, e.call.Extent) > maxNotificationSize }) {
+	if !slices.ContainsFunc(calls[:len(calls)-1], func(e exchange) bool { return m.measureContent(m.requests, e.call.Extent) > maxNotificationSize }) {
 		return false
 	}
 	if size < minReplySize*len(calls) {
@@ -44,7 +44,7 @@ func (m *machine) continuesReplies(index int) bool {
 		}
 		previous, current := &m.returned[index-1], &m.returned[index]
 		return previous.End == current.Start && previous.End-previous.Start < minFullSegmentSize && current.time-previous.lastTime <= maxBacklogGap &&
-			!isAlert(m.responses, current.Extent)
+			!m.isAlert(m.responses, current.Extent)
 	}
 	isUnprompted := func(index int) bool {
 		return isClose(index) && m.returned[index].received == m.returned[index-1].received

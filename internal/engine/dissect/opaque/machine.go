@@ -31,11 +31,16 @@ type machine struct {
 	requests, responses *dissect.Stream
 	sent, returned      []burst // of the client and of the server
 	exchanges           []exchange
+	handshake           encryptedHandshake
 	tickets             tickets // of responses
-	lacksHello          bool    // the stream starts within a handshake
-	awaitsHandshake     bool    // a handshake of Span has not continued yet
-	lacksCall           bool    // a burst of the server in Span may answer a call before the stream
-	backlogDeadline     int64   // until when further bursts of the server can show that one in Span answers a backlog, or 0
+	// requestPadding and responsePadding are those of the records of TLS 1.3.
+	requestPadding, responsePadding int
+	paddedAlertStarts               [2]int // by flow.Direction; see findPaddedAlerts
+	// closeDemand is the input that can still show that the last bytes of a side only announce its close.
+	closeDemand     dissect.Demand
+	awaitsHandshake bool  // a handshake of Span has not continued yet
+	lacksCall       bool  // a burst of the server in Span may answer a call before the stream
+	backlogDeadline int64 // until when further bursts of the server can show that one in Span answers a backlog, or 0
 }
 
 func (m *machine) Reset(session *dissect.Session) {
@@ -45,14 +50,19 @@ func (m *machine) Reset(session *dissect.Session) {
 
 func (m *machine) Advance() (demand dissect.Demand) {
 	session := m.session
-	m.sent = appendBursts(m.sent[:0], m.requests, m.responses, dissect.MinPosition)
+	m.sent = m.appendBursts(m.sent[:0], m.requests, m.responses, dissect.MinPosition)
+	m.closeDemand = dissect.Demand{}
+	m.readHandshake()
 	m.listCalls()
-	m.returned = appendBursts(m.returned[:0], m.responses, m.requests, m.tickets.End)
+	m.returned = m.appendBursts(m.returned[:0], m.responses, m.requests, m.tickets.End)
 	m.pairReplies()
+	m.orderCloses()
 	if demand.LacksCall = m.lacksCall; !session.IsOpened() && m.needsHistory() {
 		demand.History, demand.IsRequired = session.MaxPause, true
+	} else if !session.IsOpened() {
+		demand.History = m.closeDemand.History
 	}
-	demand.Deadline = max(m.getBurstDeadline(m.sent), m.getBurstDeadline(m.returned), m.getTicketDeadline(), m.backlogDeadline)
+	demand.Deadline = max(m.getBurstDeadline(m.sent), m.getBurstDeadline(m.returned), m.getTicketDeadline(), m.backlogDeadline, m.closeDemand.Deadline)
 	if m.awaitsHandshake && len(session.ListClosings()) == 0 {
 		demand.Deadline = session.Span.End + session.MaxReplyDelay
 	}
@@ -74,15 +84,26 @@ func (m *machine) needsHistory() bool {
 		index = len(m.returned)
 	}
 	index = m.findBacklogStart(index)
-	return index == 0 || m.lacksHello || len(m.sent) > 0 && m.sent[0].Start > m.returned[index-1].received || index == 1 && m.mayFollowHandshake()
+	return index == 0 || m.handshake.lacksHello || len(m.sent) > 0 && m.sent[0].Start > m.returned[index-1].received || m.mayFollowHandshake(index)
 }
 
-// mayFollowHandshake reports whether the first burst of the server can be tickets, so that the next one is the reply to the first call.
-func (m *machine) mayFollowHandshake() bool {
-	first := m.returned[0]
-	contentType, _ := readRecord(m.responses, first.Start)
-	return contentType == applicationData && first.End-first.Start < 2*maxTicketSize && len(m.returned) > 1 && m.returned[1].received == first.received &&
-		m.tickets.Start == dissect.MaxPosition
+// mayFollowHandshake reports whether the bursts of the server before that at index can be the end of a handshake or tickets, so that the
+// first call is still open.
+func (m *machine) mayFollowHandshake(index int) bool {
+	if m.handshake.End != dissect.MinPosition || index > maxTicketBurstCount {
+		return false
+	}
+	contentType, _ := readRecord(m.responses, m.returned[0].Start)
+	if previous := m.returned[index-1]; contentType == applicationData && previous.End-m.returned[0].Start < 2*maxTicketSize &&
+		(index == len(m.returned) || m.returned[index].received == previous.received) {
+		return true
+	} else if len(m.sent) == 0 {
+		return false
+	}
+	// The client's Finished need not follow a ChangeCipherSpec.
+	ownType, size := readRecord(m.requests, m.sent[0].Start)
+	_, isFinished := m.handshake.matchFinished(size)
+	return ownType == applicationData && (contentType == handshake || isFinished && index == 1)
 }
 
 // getBurstDeadline returns until when later packets can extend the last of bursts, or close the connection right after it, or 0.
@@ -99,46 +120,60 @@ func (m *machine) getBurstDeadline(bursts []burst) int64 {
 
 // listCalls sets m.exchanges to the bursts of the client, without the bytes that open or close its connection.
 func (m *machine) listCalls() {
-	m.exchanges, m.awaitsHandshake, m.lacksHello = m.exchanges[:0], false, false
-	m.tickets = tickets{Extent: dissect.Extent{Start: dissect.MaxPosition, End: dissect.MaxPosition}}
-	handshakeEnd, offer, hello := dissect.MinPosition, dissect.MinPosition, dissect.MinPosition
+	m.exchanges, m.awaitsHandshake = m.exchanges[:0], false
+	handshakeEnd := dissect.MinPosition
 	for index, call := range m.sent {
-		if isAlert(m.requests, call.Extent) {
+		if m.isAlert(m.requests, call.Extent) {
 			continue
 		}
-		if isClientHello(m.requests, call.Start) {
-			if offer, hello = call.Start, call.received; !m.continuesAfter(index) { // the handshake has failed or hangs
-				m.exchanges, m.awaitsHandshake = append(m.exchanges, exchange{call: call}), m.session.Span.Contains(call.time)
-				continue
-			}
+		end, _, offer := skipClearRecords(m.requests, call.Start, dissect.MinPosition)
+		if offer >= call.Start && offer < call.End && !m.continuesAfter(index) { // the handshake has failed or hangs
+			m.exchanges, m.awaitsHandshake = append(m.exchanges, exchange{call: call}), m.session.Span.Contains(call.time) || m.responses.HasCurrent()
+			continue
 		}
-		if call.Start >= handshakeEnd {
-			var isEncrypted bool
-			if handshakeEnd, isEncrypted = skipClientHandshake(m.requests, call.Start); isEncrypted {
-				m.tickets, m.lacksHello = m.findTickets(offer, hello, handshakeEnd), hello == dissect.MinPosition
-			}
+		if call.Start == m.handshake.Start {
+			handshakeEnd = m.handshake.End
+		} else if call.Start >= handshakeEnd {
+			handshakeEnd = end
 		}
 		if handshakeEnd >= call.End {
 			continue
 		}
-		if call = trimBurst(m.requests, m.responses, call, handshakeEnd); !isAlert(m.requests, call.Extent) && (m.continuesAfter(index) || !m.announcesClose(call)) {
+		call = m.trimBurst(m.requests, call, handshakeEnd)
+		if m.isAlert(m.requests, call.Extent) || m.extendCallAcrossTickets(call) {
+			continue
+		}
+		if m.continuesAfter(index) || !m.announcesClose(call) {
 			m.exchanges = append(m.exchanges, exchange{call: call})
 		}
 	}
 }
 
+// extendCallAcrossTickets appends next to the previous call and returns true, if only the arrival of tickets separates them.
+func (m *machine) extendCallAcrossTickets(next burst) bool {
+	if len(m.exchanges) == 0 {
+		return false
+	}
+	call := &m.exchanges[len(m.exchanges)-1].call
+	if call.received < m.tickets.Start || next.received > m.tickets.End || !call.isContinuedAt(next.time) {
+		return false
+	}
+	call.End, call.lastTime, call.isWriteOpen = next.End, next.lastTime, next.isWriteOpen
+	return true
+}
+
 // trimBurst returns b, a burst of stream, from start on.
-func trimBurst(stream, reverse *dissect.Stream, b burst, start int) burst {
+func (m *machine) trimBurst(stream *dissect.Stream, b burst, start int) burst {
 	if start > b.Start {
 		b.Start = max(start, stream.Ranges[stream.FindRange(start)].Start)
-		b.time, b.received = stream.GetSegment(b.Start).Time, stream.GetAcknowledged(b.Start, reverse)
+		b.time, b.received = stream.GetSegment(b.Start).Time, m.getReceived(stream, b.Start)
 	}
 	return b
 }
 
 // continuesAfter reports whether the client sends more than an alert after its burst at index.
 func (m *machine) continuesAfter(index int) bool {
-	return index+1 < len(m.sent) && !isAlert(m.requests, m.sent[index+1].Extent)
+	return index+1 < len(m.sent) && !m.isAlert(m.requests, m.sent[index+1].Extent)
 }
 
 // pairReplies gives each call the first burst of the server that acknowledges it. One that acknowledges only bytes which the tap
@@ -148,10 +183,12 @@ func (m *machine) pairReplies() {
 	m.lacksCall, m.backlogDeadline = false, 0
 	deferredCount, backlogTime := 0, int64(0) // the calls before next that the following burst answers, and the first reply to their backlog
 	for index, reply := range m.returned {
-		if reply.Start >= m.tickets.Start && reply.End <= m.tickets.End || isAlert(m.responses, reply.Extent) {
+		if reply.Start >= m.tickets.Start && reply.End <= m.tickets.End || m.isAlert(m.responses, reply.Extent) {
 			continue
 		} else if reply.Start >= m.tickets.Start {
-			reply = trimBurst(m.responses, m.requests, reply, m.tickets.End)
+			if reply = m.trimBurst(m.responses, reply, m.tickets.End); m.isAlert(m.responses, reply.Extent) {
+				continue
+			}
 		}
 		first := next - deferredCount
 		for ; next < callCount && m.exchanges[next].call.Start < reply.received; next++ {
@@ -224,6 +261,9 @@ func (m *machine) Finish() {
 		}
 	}
 	session.IsIdle = m.Site != nil && !isOpen && (len(m.sent) > 0 || session.IsOpened())
+	if notice := m.findNotice(m.ToServer); notice != nil && isOpen && session.Span.Contains(notice.Time) {
+		session.AddSignal(dissect.Close, m.ToServer, notice.Time)
+	}
 	m.reportHoles(m.ToServer, m.sent)
 	m.reportHoles(m.ToClient, m.returned)
 }

@@ -1,6 +1,8 @@
 package opaque
 
 import (
+	"time"
+
 	"kilntrace/internal/engine/dissect"
 	"kilntrace/internal/packets/packet"
 )
@@ -12,38 +14,60 @@ const (
 	maxOneWaySize, maxBareCommandSize = 32, len("quit\r\n")
 	// minOneWayRatio is how many times longer a server has been silent after a one-way command than after the call that it then answers.
 	minOneWayRatio = 16
+	// minCallTimeout is the time within which a client that closes has not timed out.
+	minCallTimeout = int64(50 * time.Millisecond)
 )
 
 // isOneWay reports whether reply, which follows the calls earlier and later, answers only the latter. A server that recovers from a stall
 // rarely does so just after a call.
 func (m *machine) isOneWay(earlier, later, reply burst) bool {
-	return measureContent(m.requests, earlier.Extent) <= maxOneWaySize && later.time-earlier.lastTime > minOneWayRatio*(reply.time-later.lastTime)
+	return m.measureContent(m.requests, earlier.Extent) <= maxOneWaySize && later.time-earlier.lastTime > minOneWayRatio*(reply.time-later.lastTime)
 }
 
-// announcesClose reports whether b, the last message of the client, only ends its session: it is short, and one side closes at once without
-// a response. The server can be first, since it may run before the client continues. The only request of a connection ends none, since its
+// announcesClose reports whether b, the last message of the client, only ends its session: it is short, and one side closes without a
+// response. The server can be first, since it may run before the client continues. The only request of a connection ends none, since its
 // sender may have half-closed it.
 func (m *machine) announcesClose(b burst) bool {
-	size, deadline := measureContent(m.requests, b.Extent), b.lastTime+dissect.MaxWriteGap
+	size, deadline := m.measureContent(m.requests, b.Extent), b.lastTime+dissect.MaxWriteGap
 	if size > maxOneWaySize {
 		return false
 	}
 	response := dissect.Extent{Start: b.received, End: max(b.received, m.responses.GetEnd())}
-	hasAlert := isAlert(m.responses, response)
+	hasAlert := m.isAlert(m.responses, response)
 	if hasAlert && m.responses.GetSegment(response.Start).Time <= deadline && m.responses.GetAcknowledged(response.Start, m.requests) > b.Start {
 		return true
-	} else if len(m.session.ListClosings()) == 0 {
+	}
+	// A server that dies closes too, but probably not just at a command without an argument.
+	isBare := size <= maxBareCommandSize && (hasAlert || response.Start == response.End)
+	if isBare && m.session.Span.Contains(b.time) && m.findClose(m.ToClient) == nil {
+		m.closeDemand.Deadline = max(m.closeDemand.Deadline, b.lastTime+dissect.MaxFragmentDelay)
+	}
+	if len(m.session.ListClosings()) == 0 && !hasAlert {
 		return false
 	}
 	client, server := m.session.GetSender(m.ToServer), m.session.GetSender(m.ToClient)
 	if b.Start == client.Start {
 		return false
 	}
-	if closing := client.Close; closing != nil && closing.First <= deadline &&
-		(closing.Segment.Flags&packet.ACK == 0 || m.responses.GetPosition(closing.Segment.Acknowledgement, closing.Segment.Time) <= b.received) {
+	isClientPrompt := client.Close != nil && client.Close.First <= deadline
+	if isClientPrompt && getAcknowledged(client.Close.Segment, m.responses) <= b.received {
 		return true
+	} else if !isBare || !hasAlert && (server.Close == nil || server.Close.Position != b.received) {
+		return false
 	}
-	// A server that dies closes too, but probably not just at a command without an argument.
-	return size <= maxBareCommandSize && server.Close != nil && (server.Close.Position == b.received || hasAlert) &&
-		(server.Close.First <= deadline || client.Close != nil && client.Close.First <= deadline)
+	return isClientPrompt || server.Close != nil && server.Close.First <= deadline || m.precedesSlowClose(b)
+}
+
+// precedesSlowClose reports whether the server has read the bare command b and then closed, although not at once. It must not close in answer
+// to the client's timeout, nor have answered a command of that size just before.
+func (m *machine) precedesSlowClose(b burst) bool {
+	client, server := m.findClose(m.ToServer), m.findClose(m.ToClient)
+	if server.Flags&packet.RST != 0 || getAcknowledged(server, m.requests) < b.End || server.Time > b.lastTime+dissect.MaxFragmentDelay ||
+		client != nil && client.Time > b.lastTime+minCallTimeout && client.Time < server.Time {
+		return false
+	} else if len(m.exchanges) == 0 {
+		m.closeDemand.History = m.session.MaxPause
+		return m.handshake.End != b.Start
+	}
+	return m.measureContent(m.requests, m.exchanges[len(m.exchanges)-1].call.Extent) != m.measureContent(m.requests, b.Extent)
 }

@@ -3,52 +3,97 @@ package opaque
 import (
 	"slices"
 
-	"golang.org/x/crypto/cryptobyte"
-
 	"kilntrace/internal/engine/dissect"
 )
 
-// A server of TLS 1.3 sends session tickets that nothing marks, and the first request can arrive before it does. Go puts its ticket in
-// its handshake. OpenSSL sends two of one size after the client's Finished, or one if it has resumed a session.
+// A server of TLS 1.3 sends session tickets that nothing marks, and the first request can arrive before it does. They precede its first
+// response. Go puts its ticket in its handshake, and the JDK sends one after the client's Finished. OpenSSL then sends two by default, or
+// at most one if it has resumed a session.
 
-const maxTicketSize = 1 << 12
+const (
+	maxTicketSize = 1 << 12
+	// maxTicketBurstCount bounds the bursts before a reply that a replay examines for tickets.
+	maxTicketBurstCount = 8
+	// ticketBlockSize is that of the cipher with which OpenSSL encrypts a ticket.
+	ticketBlockSize = 16
+)
 
 // tickets is what the server of TLS 1.3 sends after the handshake and before its first response.
 type tickets struct {
 	dissect.Extent // empty if there are none
 	// mayFollow says that none were found, so that the first record can be a sole ticket or a response.
 	mayFollow bool
-	// unconfirmedTime is 0, or that of a sole ticket of a resumed session that the client's next call can still show to be a response.
+	// unconfirmedTime is 0, or that of a sole record whose reading the next bytes of either side can still change.
 	unconfirmedTime int64
 }
 
-// findTickets returns the tickets of a handshake whose hellos are at offer and hello, or before the input, and that the client ends at
-// handshakeEnd.
-func (m *machine) findTickets(offer, hello, handshakeEnd int) tickets {
-	start := m.requests.GetAcknowledged(min(handshakeEnd, m.requests.GetEnd())-1, m.responses)
-	end, hasTicket := m.skipServerHandshake(hello, start)
-	found := tickets{Extent: dissect.Extent{Start: start, End: end}}
-	contentType, size := readRecord(m.responses, end)
-	if hasTicket || contentType != applicationData || size >= maxTicketSize || size == encryptedAlertSize {
+// findTickets returns the tickets that follow m.handshake.
+func (m *machine) findTickets() tickets {
+	h := &m.handshake
+	found := tickets{Extent: dissect.Extent{Start: h.acknowledged, End: h.serverEnd}}
+	contentType, size := readRecord(m.responses, h.serverEnd)
+	first := dissect.Extent{Start: h.serverEnd, End: h.serverEnd + size}
+	if h.hasTicket || contentType != applicationData || size >= maxTicketSize || m.isAlert(m.responses, first) {
 		return found
 	}
-	received, next := m.responses.GetAcknowledged(end, m.requests), end+size
-	// Two responses of one size have a request between them, which was sent after the first had arrived.
-	isNextTurn := received > handshakeEnd && m.requests.FindHole(received) > received && m.requests.GetAcknowledged(received, m.responses) >= next
-	for _, nextSize := readRecord(m.responses, next); nextSize == size && !isNextTurn && next < end+2*size; _, nextSize = readRecord(m.responses, next) {
-		next += size
+	if end := m.skipEqualTickets(first); end > first.End || m.responses.GetAcknowledged(first.Start, m.requests) <= h.End {
+		found.End = end
+		return found
+	} else if h.refusesTickets {
+		return found
 	}
-	switch {
-	case next > end+size || received <= handshakeEnd:
-		found.End = next
-	case !isResumption(m.responses, hello):
-		found.mayFollow = !refusesTickets(m.requests, offer)
-	case !m.isAnsweredByCall(next): // a server with a ticket callback can omit the ticket
-		if found.End = next; m.responses.GetEnd() == next {
-			found.unconfirmedTime = m.responses.GetSegment(end).Time
-		}
+	isExpected := m.responsePadding == jdkPadding || h.isResumption && (m.responsePadding == unknownPadding || hasOpenSSLTicketSize(size))
+	isAnswered := m.isAnsweredByCall(first.End) || m.isAnsweredByClose(first)
+	if !isAnswered && m.responses.GetEnd() == first.End {
+		found.unconfirmedTime = m.responses.GetSegment(first.Start).Time
+	}
+	if m.precedesResponse(first) || isExpected && !isAnswered {
+		found.End = first.End
+	} else {
+		found.mayFollow = !isExpected
 	}
 	return found
+}
+
+// hasOpenSSLTicketSize reports whether a record of size can hold whole cipher blocks in a NewSessionTicket with a nonce of 8 bytes, with or
+// without the extension early_data (RFC 8446, section 4.6.1).
+func hasOpenSSLTicketSize(size int) bool {
+	const overhead, earlyDataSize = minRecordOverhead + 25, 8
+	return size > overhead && ((size-overhead)%ticketBlockSize == 0 || (size-overhead)%ticketBlockSize == earlyDataSize)
+}
+
+// skipEqualTickets returns the end of the server's records from first on that have its size. Those of OpenSSL can differ by a block, since
+// they hold a random integer in DER. Two responses of one size have a request between them, which was sent after the former had arrived.
+func (m *machine) skipEqualTickets(first dissect.Extent) (end int) {
+	size, received := first.End-first.Start, m.responses.GetAcknowledged(first.Start, m.requests)
+	for end = first.End; ; {
+		contentType, nextSize := readRecord(m.responses, end)
+		if difference := max(nextSize-size, size-nextSize); contentType != applicationData || difference != 0 && (difference != ticketBlockSize || !hasOpenSSLTicketSize(size)) {
+			return end
+		}
+		isNextTurn := m.responses.GetAcknowledged(end, m.requests) > received && received > m.handshake.End &&
+			m.requests.FindHole(received) > received && m.requests.GetAcknowledged(received, m.responses) >= first.End
+		if isNextTurn {
+			return end
+		}
+		end += nextSize
+	}
+}
+
+// precedesResponse reports whether the server sends more than record in answer to the client's only call. Otherwise record would be the
+// start of a slow response, from a server without tickets, which is rarer.
+func (m *machine) precedesResponse(record dissect.Extent) bool {
+	rest := dissect.Extent{Start: record.End, End: m.responses.GetEnd()}
+	if rest.Start >= rest.End || m.isAlert(m.responses, rest) ||
+		m.responses.GetSegment(rest.Start).Time > m.responses.GetSegment(record.Start).Time+m.session.MaxReplyDelay {
+		return false
+	}
+	received, index := m.responses.GetAcknowledged(rest.Start, m.requests), slices.IndexFunc(m.sent, func(b burst) bool { return b.End > m.handshake.End })
+	if index < 0 {
+		return false
+	}
+	later := dissect.Extent{Start: m.sent[index].End, End: min(received, m.requests.GetEnd())}
+	return received <= later.Start+1 || m.isAlert(m.requests, later) // a FIN takes one position
 }
 
 // isAnsweredByCall reports whether the client's first burst after the server's bytes up to end is a call that acknowledges no others. One
@@ -59,63 +104,14 @@ func (m *machine) isAnsweredByCall(end int) bool {
 		return false
 	}
 	call := m.sent[index]
-	return call.received == end && call.time > m.sent[index-1].lastTime+dissect.MaxWriteGap && measureContent(m.requests, call.Extent) > maxBareCommandSize &&
-		!isAlert(m.requests, call.Extent)
+	return call.received == end && !m.sent[index-1].isContinuedAt(call.time) && m.measureContent(m.requests, call.Extent) > maxBareCommandSize &&
+		!m.isAlert(m.requests, call.Extent)
 }
 
-// skipServerHandshake returns the end of the server's records from hello on that it has sent before it received the client's Finished,
-// which acknowledges those up to start. hasTicket says that one of them follows the server's Finished.
-func (m *machine) skipServerHandshake(hello, start int) (end int, hasTicket bool) {
-	end, previousSize := hello, 0
-	for contentType, size := readRecord(m.responses, end); contentType != noRecord; contentType, size = readRecord(m.responses, end) {
-		if end >= start && (end == hello || m.responses.GetAcknowledged(end, m.requests) != m.responses.GetAcknowledged(start-1, m.requests)) {
-			break
-		}
-		hasTicket = isFinishedSize(previousSize) && !isFinishedSize(size)
-		end, previousSize = end+size, size
-	}
-	return max(start, end), hasTicket
-}
-
-// isResumption reports whether the record at position is a ServerHello with the extension pre_shared_key.
-func isResumption(stream *dissect.Stream, position int) bool {
-	const preSharedKey = 41
-	extensions, _ := listExtensions(stream, position, serverHello)
-	return slices.Contains(extensions, preSharedKey)
-}
-
-// refusesTickets reports whether the record at position is a ClientHello without the extension psk_key_exchange_modes. Only OpenSSL sends
-// tickets to such a client, and it sends two (RFC 8446, section 4.2.9).
-func refusesTickets(stream *dissect.Stream, position int) bool {
-	const keyExchangeModes = 45
-	extensions, isValid := listExtensions(stream, position, clientHello)
-	return isValid && !slices.Contains(extensions, keyExchangeModes)
-}
-
-// listExtensions returns the types of the extensions of the hello at position (RFC 8446, sections 4.1.2 and 4.1.3). isValid is false if
-// the record is incomplete, or no message of helloType.
-func listExtensions(stream *dissect.Stream, position int, helloType uint8) (types []uint16, isValid bool) {
-	const lengthVersionAndRandomSize, cipherAndCompressionSize = 3 + 2 + 32, 3
-	contentType, size := readRecord(stream, position)
-	record := cryptobyte.String(stream.Peek(position, size))
-	var messageType uint8
-	var skipped, extensions cryptobyte.String
-	if contentType != handshake || !record.Skip(recordHeaderSize) || !record.ReadUint8(&messageType) || messageType != helloType ||
-		!record.Skip(lengthVersionAndRandomSize) || !record.ReadUint8LengthPrefixed(&skipped) {
-		return nil, false
-	}
-	if helloType == clientHello {
-		isValid = record.ReadUint16LengthPrefixed(&skipped) && record.ReadUint8LengthPrefixed(&skipped)
-	} else {
-		isValid = record.Skip(cipherAndCompressionSize)
-	}
-	if !isValid || !record.ReadUint16LengthPrefixed(&extensions) {
-		return nil, false
-	}
-	for extension := uint16(0); extensions.ReadUint16(&extension) && extensions.ReadUint16LengthPrefixed(&skipped); {
-		types = append(types, extension)
-	}
-	return types, len(types) > 0 && extensions.Empty()
+// isAnsweredByClose reports whether the client closes at once after the server's record, and before the server does.
+func (m *machine) isAnsweredByClose(record dissect.Extent) bool {
+	closing := m.findClose(m.ToServer)
+	return closing != nil && getAcknowledged(closing, m.responses) == record.End && closing.Time <= m.responses.GetSegment(record.End-1).Time+dissect.MaxWriteGap
 }
 
 // mayBeTicket reports whether reply is the server's first record after a handshake without other tickets, and the client neither closes at
@@ -127,7 +123,7 @@ func (m *machine) mayBeTicket(reply burst) bool {
 		return false
 	}
 	for _, next := range m.sent {
-		if next.received >= reply.End && isAlert(m.requests, next.Extent) {
+		if next.received >= reply.End && m.isAlert(m.requests, next.Extent) {
 			return next.time > reply.lastTime+dissect.MaxWriteGap
 		} else if next.received >= reply.End {
 			return next.time > reply.lastTime+dissect.MaxFragmentDelay

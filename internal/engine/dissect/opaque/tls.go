@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
 )
 
 // The headers of TLS records are not encrypted (RFC 8446, section 5.1). They tell the handshake, the session tickets and the
@@ -21,15 +22,12 @@ const (
 const (
 	recordHeaderSize = 5
 	maxRecordSize    = 1<<14 + 2048
-	// TLS 1.3 labels all encrypted records as applicationData, but these have fixed sizes.
-	encryptedAlertSize = recordHeaderSize + 19
-	finishedSHA256Size = recordHeaderSize + 53
-	finishedSHA384Size = recordHeaderSize + 69
-	// maxFlightRecordCount is the number of encrypted records with which a client ends its handshake: two for a certificate, and Finished.
-	maxFlightRecordCount     = 3
-	clientHello, serverHello = 1, 2
 	// minRecordOverhead is what an encrypted record adds to its content at least: its header, a tag and the content type.
 	minRecordOverhead = recordHeaderSize + 17
+	// TLS 1.3 labels all encrypted records as applicationData, but an alert has a fixed size, apart from its sender's padding.
+	encryptedAlertSize = minRecordOverhead + 2
+	// jdkPadding is what the JDK appends to each record (RFC 8446, section 5.4). Other libraries append nothing by default.
+	jdkPadding, unknownPadding = 16, -1
 )
 
 // readRecord returns the content type and the size of the record at position, or noRecord.
@@ -44,52 +42,77 @@ func readRecord(stream *dissect.Stream, position int) (contentType byte, size in
 	return header[0], size
 }
 
-// isAlert reports whether the bytes of extent are one alert, such as the notice of a close.
-func isAlert(stream *dissect.Stream, extent dissect.Extent) bool {
-	contentType, size := readRecord(stream, extent.Start)
-	return size == extent.End-extent.Start && isAlertRecord(contentType, size)
+// getPadding returns the padding of the record of stream at position, or 0 if that is unknown.
+func (m *machine) getPadding(stream *dissect.Stream, position int) int {
+	padding, paddedStart := m.requestPadding, m.paddedAlertStarts[m.ToServer]
+	if stream == m.responses {
+		padding, paddedStart = m.responsePadding, m.paddedAlertStarts[m.ToClient]
+	}
+	if position >= paddedStart {
+		return jdkPadding
+	}
+	return max(padding, 0)
 }
 
-func isAlertRecord(contentType byte, size int) bool {
-	return contentType == alert || contentType == applicationData && size == encryptedAlertSize
+// isAlert reports whether the bytes of extent are only alerts, such as the notice of a close. The JDK sends user_canceled before that.
+func (m *machine) isAlert(stream *dissect.Stream, extent dissect.Extent) bool {
+	position := extent.Start
+	for position < extent.End {
+		contentType, size := readRecord(stream, position)
+		if contentType != alert && (contentType != applicationData || size != encryptedAlertSize+m.getPadding(stream, position)) {
+			return false
+		}
+		position += size
+	}
+	return extent.Start < position && position == extent.End
 }
 
-func isFinishedSize(size int) bool { return size == finishedSHA256Size || size == finishedSHA384Size }
-
-// measureContent returns how many bytes of the application extent holds at most: without the overhead of a sole record, and without an
-// alert after that.
-func measureContent(stream *dissect.Stream, extent dissect.Extent) int {
+// measureContent returns how many bytes of the application extent holds at most: without the overhead of a sole record, and without the
+// alerts after that.
+func (m *machine) measureContent(stream *dissect.Stream, extent dissect.Extent) int {
 	contentType, size := readRecord(stream, extent.Start)
-	if rest := (dissect.Extent{Start: extent.Start + size, End: extent.End}); contentType == applicationData && (rest.Start == rest.End || isAlert(stream, rest)) {
-		return size - minRecordOverhead
+	if rest := (dissect.Extent{Start: extent.Start + size, End: extent.End}); contentType == applicationData && (rest.Start == rest.End || m.isAlert(stream, rest)) {
+		return size - minRecordOverhead - m.getPadding(stream, extent.Start)
 	}
 	return extent.End - extent.Start
 }
 
-// isClientHello reports whether a handshake starts at position.
-func isClientHello(stream *dissect.Stream, position int) bool {
-	contentType, _ := readRecord(stream, position)
-	data := stream.Peek(position, recordHeaderSize+1)
-	return contentType == handshake && len(data) > recordHeaderSize && data[recordHeaderSize] == clientHello
-}
-
-// skipClientHandshake returns the end of the client's handshake records from position on. isEncrypted says that they are those
-// of TLS 1.3, after which the server may send tickets.
-func skipClientHandshake(stream *dissect.Stream, position int) (end int, isEncrypted bool) {
-	var previous byte
-	contentType, size := readRecord(stream, position)
-	for ; contentType == handshake || contentType == changeCipherSpec; contentType, size = readRecord(stream, position) {
-		previous, position = contentType, position+size
+// findPaddedAlerts returns the start of the padded alerts that end direction, whose padding no Finished has shown, or dissect.MaxPosition.
+// They differ from messages of their size in that their sender closes, and that they are two or get no response. It adds to m.closeDemand.
+func (m *machine) findPaddedAlerts(direction flow.Direction) int {
+	const paddedAlertSize = encryptedAlertSize + jdkPadding
+	stream, reverse := &m.session.Streams[direction], &m.session.Streams[direction.Reverse()]
+	hasAlertSize := func(position int) bool {
+		contentType, size := readRecord(stream, position)
+		return contentType == applicationData && size == paddedAlertSize
 	}
-	if previous != changeCipherSpec {
-		return position, false
+	last := stream.GetEnd() - paddedAlertSize
+	if !hasAlertSize(last) {
+		return dissect.MaxPosition
 	}
-	end = position
-	for count := 0; count < maxFlightRecordCount && contentType == applicationData; count++ {
-		if end += size; isFinishedSize(size) {
-			return end, true
+	start := last
+	if previous := last - paddedAlertSize; hasAlertSize(previous) && m.getReceived(stream, previous) == m.getReceived(stream, last) &&
+		!hasAlertSize(previous-paddedAlertSize) {
+		start = previous
+	}
+	deadline, closing := stream.GetSegment(last).Time+dissect.MaxFragmentDelay, m.session.GetSender(direction).Close
+	if closing == nil || closing.First > deadline {
+		if closing == nil && m.session.Span.Contains(stream.GetSegment(start).Time) {
+			m.closeDemand.Deadline = max(m.closeDemand.Deadline, deadline)
 		}
-		contentType, size = readRecord(stream, end)
+		return dissect.MaxPosition
 	}
-	return position, false
+	if m.handshake.End == dissect.MinPosition || m.handshake.lacksHello {
+		m.closeDemand.History = m.session.MaxPause
+	}
+	response := dissect.Extent{Start: m.getReceived(stream, last), End: getAcknowledged(closing.Segment, reverse)}
+	if direction == m.ToServer { // a server answers an alert with its own and its FIN, but a client answers a last reply alike
+		if response.End = min(response.End, reverse.GetEnd()); m.isAlert(reverse, response) {
+			return start
+		}
+	}
+	if start == last && response.Start < response.End {
+		return dissect.MaxPosition
+	}
+	return start
 }

@@ -1,0 +1,43 @@
+# `opaque` misread the records of TLS 1.3, slow closes and Fast Open
+
+Found by an independent tester (a model) of the clients and connectors, with Node.js, the JDK, nginx, asyncio, PostgreSQL and Redis. The scripts are `tests/cases/clients-*`.
+
+| Case | How it showed | Cause |
+|---|---|---|
+| `tls-tickets-after-request-are-reply` | 57 of 57 replies were the tickets. | Any later bytes of the client passed for a request between the two tickets. The fix of bug 13.4 had added that rule. |
+| `java-tls13-close-is-failure` | A healthy server was `refusing` at 0.98. | Alerts and Finished were recognized only without padding. |
+| `tls-hello-retry-hides-hang` | Half of the hung calls had a reply. | Finished was sought only directly after a ChangeCipherSpec. |
+| `tls-close-notify-timeout-is-aborted` | A caller's timeout was `aborted`. | Only FINs ordered the closes. |
+| `postgresql-slow-close-is-failure` | Each Terminate was an abort. | A side had to close within 5 ms. |
+| `opaque-fast-open-drops-replies` | Half of the replies were absent. | The acknowledgement number of a SYN was used. |
+
+## Fix
+
+`opaque/handshake.go` reads the handshake once, before any call is listed. It follows the client's clear records through a HelloRetryRequest. The cipher suite gives the size of Finished, and so each side's padding.
+If the handshake is out of reach, or a side has joined its flight in one record, final records of 40 bytes are alerts if their sender closes within 1 s and they are two or get no response.
+
+| The server's first record after the handshake | Reading |
+|---|---|
+| It acknowledges no request, or more of its size follow before a new request. | Tickets, in any number. Those of OpenSSL may differ by a cipher block. |
+| More bytes follow it before a new request, within `--max-activation`. | A ticket. |
+| The server is the JDK, or it has resumed a session and the size does not exclude a ticket of OpenSSL. | A ticket, unless the client calls again or closes at once. |
+| None of these. | A reply with both outcomes, unless the client calls again or closes at once. |
+
+A request whose writes only the tickets separate is one call. A side that answers a `close_notify` is not the first to close.
+A command of at most 6 bytes ends its session if the server reads it and closes within 1 s, unless the client has timed out first or the previous command had the same size.
+
+## Wrong guesses
+
+- I first applied an inferred padding to the whole stream. A protocol whose messages all have 18 bytes then lost every one, so it now holds only for the final records.
+- I limited the replay before an unprompted burst to four earlier bursts. Four slow tickets and the handshake are five: 4 of the generated connections failed.
+
+## Tests
+
+`TestGeneratedTLSConnectionHasExactlyItsCallsAndReplies` draws 4,000 connections (seeds from 110000) over padding, hash, retry, compatibility mode, resumption, client certificates, joined flights, 0 to 4 tickets and their timing,
+three endings, the order of the FINs, the tap and the tile grid. It leaves out those that `isUndecidable` names. Before the fix 3,326 were misread, and now none is.
+It also found that a server's flight in a later tile than the ClientHello was a reply without a call. Eight new rows of `TestOpaqueTellsControlDataFromMessages` and `TestOpaqueCallInASYNHasItsReply` fail without the fix; four more rows are the look-alikes.
+
+## Cost
+
+A tile with a sole first record, after which both sides are silent, waits up to `--max-activation` instead of 1 s. One with an unanswered command of at most 6 bytes, or a last record of 40 bytes, waits up to 1 s.
+If a server without tickets pauses after the first record of its first response, the reply has the time of the second. Padding to blocks, or at random, is not recognized. Processor time was not measured.
