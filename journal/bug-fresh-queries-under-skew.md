@@ -1,8 +1,44 @@
 # Fresh queries under skew are refused more often than in `7b392ee0`
 
-**Found** by a rerun of the case `known-06`: three collectors on one core, and half of 22 hosts 1.9 s off. **Open.**
+**Found** by a rerun of the case `known-06`: three collectors on one core, and half of 22 hosts 1.9 s off.
 
-## Variants
+## Cause
+
+A log of each attempt of each query, and counts of the computed results by stage and outcome, showed that both builds were overloaded by waste, and that only the admission differed.
+With three free cores, 12 hosts still had a median of 5.9 s and 23 to 25 complete answers of 120. Without skew they have 0.9 s and 115.
+
+| What a query waited or paid for | Fix |
+|---|---|
+| `findEvent` read as far after a probe as the other end lay before it, and each of those tiles read one skew further in its peers' taps. A query chased the watermarks to 6.7 s after its window, in about 20 attempts. | `findOtherEnd` first looks where the offset of earlier packets puts the message. |
+| A join compared the peer's tile with the host's tile of the same number, and estimated a clock there. That is one skew later, and reads another skew ahead. | `compareTile` starts at the shift of the tile that is being joined. |
+| The wide search for the clock read 15 tiles of the peer in each attempt. | It starts at the result of an earlier slot, in one batch. |
+| After a read had failed at a watermark, the join went on, and searched every segment as missed: 1.8 of 23 s. | `Context.HasError`. |
+| A query waited only until 2.5 s after its window, derived results that no other could use, and restarted. | Hosts that a lookup has found skewed are awaited one skew longer. |
+| Each attempt awaited one more tile. | A batch names its latest tile, and a query pauses for twice the duration of its attempt. |
+| **The regression:** `startSlowQuery` added all attempts that had ended at a watermark to the cost of one answer, although the queries and passes share those tiles. | Such an attempt ends a sample of the cost. |
+
+The changes were added in the order of these rows, on seed 31 with 12 hosts, one run each at load averages of 45 to 120:
+
+| Build | Refused of 120, on one core | Complete and median, on three free cores |
+|---|--:|--:|
+| `7b392ee0`; `9cb19daf` | 14, 29; 78, 61, 80 | |
+| The shift in `compareTile`, for clocks with a latency | 52 | |
+| No work after an error | 41 | |
+| The wide search starts at the earlier result | 40 | 23 to 25; 2.1 to 5.9 s |
+| `findOtherEnd`, for offsets with a round trip | 40 | 26; 5.9 s |
+| It comes first for a skewed host; the longer wait; the pause | 23 | 27; 4.0 s |
+| The shift for every clock | 25 | 32; 3.9 s |
+| One-way offsets too, one for each slot; the admission | 16 | 117; 2.5 s |
+| A batch names its latest tile | 1, 1 | |
+
+Tests: `TestQueryUnderSkewAwaitsOnlyOneSkew` (14 of 16 queries awaited more before, none now) and `TestAttemptsThatAwaitAgentsAreNoCostOfAnAnswer` (11 of 60 refused before). Seeds 31 and 110001 were used for tuning.
+
+**Wrong guesses.** That the measured offset proves which datagram is the copy: equal datagrams beside a hole falsify it (`TestSkewedDatagramsBesideMissingRanges…`), so a datagram needs covered time without a repetition before it.
+That the prefetch around a skew costs much: without it, two runs had 0 and 3 refusals.
+
+**Cost.** A fresh query that reaches a skewed host waits up to 4.6 s instead of 2.5 s. A message that is not within a tile of its probe costs one measurement of the offset for each pair and slot.
+
+## Earlier variants
 
 Each variant undoes one change of `3b54a602`. Nine to twelve runs shared a machine, each with its collectors pinned to one core, at load averages of 50 to 130 on 32 cores. The cells are refusals of 120 queries, one number a run,
 with seed 31. With 22 hosts every build is overloaded, so smaller sites were run too. Two batches at load averages over 240 are left out; their collectors got 9 to 44 s of processor time, instead of 41 to 49 s.

@@ -19,6 +19,7 @@ import (
 
 const (
 	taskTime       = 5 * time.Millisecond
+	sharedTileTime = 700 * time.Millisecond
 	smallQueryTime = 500 * time.Millisecond // after which the engine demotes a query
 )
 
@@ -37,7 +38,10 @@ type simulatedQuery struct {
 	waitUntil       time.Time     // for a disk or a peer
 	selectedCount   int
 	freshness       freshness
+	pendingCount    int // of the first attempts, which each wait sharedTileTime for a pass, and then reach a watermark
 }
+
+var errSimulatedPending = &query.PendingError{}
 
 // outcome is how a simulated query ended.
 type outcome struct {
@@ -53,13 +57,18 @@ func (c *simulatedCollector) runQuery(ctx context.Context, work simulatedQuery) 
 	admitted := c.newTicket(1)
 	admitted.mayReduce = work.causeCost > 0
 	var doneTime, doneCauseTime time.Duration
-	for result.err = errRestart; errors.Is(result.err, errRestart); {
+	for result.err = errRestart; errors.Is(result.err, errRestart) || errors.Is(result.err, errSimulatedPending); {
 		result.queryForm = admitted.getForm()
 		result.err = admitted.runAttempt(ctx, func() freshness { return work.freshness }, func(ctx context.Context) error {
 			for _, cost := range []query.Cost{{TileCount: 1}, {TileCount: 1, SelectedCount: work.selectedCount, IsSelected: true}} {
 				if err := admitted.admitCost(ctx, cost); err != nil {
 					return err
 				}
+			}
+			if work.pendingCount > 0 {
+				work.pendingCount--
+				wait.Sleep(ctx, sharedTileTime)
+				return errSimulatedPending
 			}
 			wait.Sleep(ctx, time.Until(work.waitUntil))
 			done, cost, priority := &doneTime, work.cost, result.priority

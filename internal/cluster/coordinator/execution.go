@@ -22,6 +22,8 @@ const (
 	maxLoadedFlushWait = time.Duration(3*stitch.MaxSkew) + 500*time.Millisecond
 	// pollInterval is the period at which a waiting query reads the watermarks.
 	pollInterval = 25 * time.Millisecond
+	// pausePerAttempt is the least time between two attempts that await agents, as a multiple of the first one's duration.
+	pausePerAttempt = 2
 	// maxRestarts limits the sessions that a change of the coverage discards, once half of queryTimeout has passed.
 	maxRestarts = 2
 	// recheckTimeout limits the reads that test whether a hole has closed.
@@ -72,8 +74,9 @@ type attempt struct {
 	version   uint64
 	holeCount int
 
-	answer *trace.Answer
-	err    error
+	answer   *trace.Answer
+	err      error
+	duration time.Duration
 }
 
 // selectEngine sets engine and plan by the local catalog.
@@ -116,7 +119,7 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 		mayRestart := latest.err != nil || e.canRestart(ctx, restartCount)
 		switch {
 		case isPending:
-			next, err := e.waitForArrival(ctx, session, needed)
+			next, err := e.waitForArrival(ctx, latest, needed)
 			if err != nil {
 				return nil, err
 			}
@@ -153,7 +156,9 @@ func (e *execution) canRestart(ctx context.Context, restartCount int) bool {
 
 func (e *execution) runAttempt(ctx context.Context, session *query.Session) attempt {
 	started := attempt{session: session, version: e.getCoverageVersion(), holeCount: session.CountHoles()}
+	start := time.Now()
 	started.answer, started.err = e.executePlan(ctx, session)
+	started.duration = time.Since(start)
 	return started
 }
 
@@ -204,7 +209,7 @@ func (e *execution) getAwaitLimits() awaitLimits {
 	if e.ticket.getForm().awaitsAgents {
 		flushWait = maxLoadedFlushWait
 	}
-	return awaitLimits{time.Until(e.beganAt.Add(flushWait)), e.plan.Window().End + int64(flushWait)}
+	return awaitLimits{time.Until(e.beganAt.Add(flushWait)), e.plan.Window().End + int64(flushWait), min(time.Duration(stitch.MaxSkew), maxLoadedFlushWait-flushWait)}
 }
 
 func (e *execution) getCoverageVersion() uint64 {
@@ -221,15 +226,18 @@ func (e *execution) hasClosedHole(ctx context.Context, session *query.Session) b
 }
 
 // waitForArrival returns a new session once needed has arrived, or is no longer worth waiting for.
-func (e *execution) waitForArrival(ctx context.Context, previous *query.Session,
+func (e *execution) waitForArrival(ctx context.Context, previous attempt,
 	needed *query.PendingError) (*query.Session, error) {
 	defer e.metrics.startPhaseTimer().finishPhase("agents")
 	e.cancelSession()
-	if previous.HasClosingGaps() {
-		// Each upload would discard that work again, so the next attempt is the last.
-		limits := e.getAwaitLimits()
-		wait.Sleep(ctx, min(limits.timeout, time.Duration(limits.horizon-needed.End+timeline.TileLength)))
+	limits := e.getAwaitLimits()
+	pause := min(limits.timeout, time.Duration(limits.horizon-needed.End+timeline.TileLength))
+	// With closing gaps, each upload would discard that work again, so the next attempt is the last. Otherwise it may well lack the next tile,
+	// and on busy cores it would only delay the passes that derive those tiles.
+	if !previous.session.HasClosingGaps() {
+		pause = min(pause, previous.duration*pausePerAttempt)
 	}
+	wait.Sleep(ctx, pause)
 	for wait.Sleep(ctx, pollInterval) {
 		e.pending = e.listPending(ctx, pollInterval/2)
 		if session := e.replaceSession(ctx); !session.IsAwaited(needed) {

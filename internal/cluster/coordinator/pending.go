@@ -73,6 +73,8 @@ type awaitLimits struct {
 	// horizon is the time from which nothing is awaited. Without it, the search for the reply to an unanswered call
 	// would follow the agent's uploads until the timeout.
 	horizon int64
+	// skewAllowance is added to both for a host whose clock differs from a peer's, since its tiles read that much further.
+	skewAllowance time.Duration
 }
 
 // convertPending returns the ranges of pending that belong to hosts of the engine's model.
@@ -84,8 +86,12 @@ func convertPending(engine *query.Engine, pending []api.PendingRange, limits awa
 			continue
 		}
 		current := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.IsSilent(), IsUnavailable: next.Reason == timeline.Unavailable}
-		if !current.IsSilent && limits.timeout > 0 {
-			current.AwaitEnd = min(limits.horizon, next.Start+int64(limits.timeout))
+		timeout, horizon := limits.timeout, limits.horizon
+		if engine.IsSkewed(host, next.Start) {
+			timeout, horizon = timeout+limits.skewAllowance, horizon+int64(limits.skewAllowance)
+		}
+		if !current.IsSilent && timeout > 0 {
+			current.AwaitEnd = min(horizon, next.Start+int64(timeout))
 		}
 		converted = append(converted, current)
 	}

@@ -38,7 +38,7 @@ func TestQueryWaitsOnlyForAnImminentUpload(t *testing.T) {
 		pending := []api.PendingRange{newPendingRange(loaded.Deployment.Hosts[0].Name, windowEnd+test.watermark,
 			test.silence)}
 		session := engine.NewSession(query.SessionOptions{Pending: convertPending(engine, pending,
-			awaitLimits{test.timeout, int64(windowEnd + maxFlushWait)})})
+			awaitLimits{timeout: test.timeout, horizon: int64(windowEnd + maxFlushWait)})})
 		if actual := session.IsAwaited(&query.PendingError{End: int64(windowEnd + test.neededEnd)}); actual != test.isAwaited {
 			t.Errorf("%s: awaited is %t", name, actual)
 		}

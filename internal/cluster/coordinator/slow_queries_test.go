@@ -25,6 +25,21 @@ func TestOverloadOfSeveralCoresRefusesWithinASecond(t *testing.T) {
 	}
 }
 
+// Under clock skew a fresh query has many attempts, and shares their tiles with the passes and with other queries.
+func TestAttemptsThatAwaitAgentsAreNoCostOfAnAnswer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		collector := newSimulatedCollector(1)
+		collector.isShedding = func() bool { return true }
+		result := collector.runLoad(t, 60, 750*time.Millisecond+time.Microsecond, func() simulatedQuery {
+			return simulatedQuery{cost: 20 * time.Millisecond, pendingCount: 6}
+		})
+		if len(result.whole) != 60 {
+			t.Errorf("%d of 60 queries were answered and %d refused, although they need 3%% of the core", len(result.whole), len(result.refused))
+		}
+	})
+}
+
 func TestIdleCollectorRefusesNoQueryByAnEstimateOfAnOverload(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

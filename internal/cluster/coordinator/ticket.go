@@ -108,7 +108,9 @@ func (t *ticket) runAttempt(ctx context.Context, getFreshness func() freshness, 
 		}
 		t.restart(nil)
 		<-watched
-		err = t.finishAttempt(time.Since(start), err, finishSlow(err == nil))
+		// An attempt that has reached a watermark has ended its work too. The queries of that time share it, so it is no cost of one answer.
+		_, isPending := errors.AsType[*query.PendingError](err)
+		err = t.finishAttempt(time.Since(start), err, finishSlow(err == nil || isPending))
 	}()
 	return work(ctx)
 }

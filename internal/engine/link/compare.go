@@ -56,6 +56,19 @@ func (p *Pair) MeasureClock(tile timeline.Tile, isWide bool) *Clock {
 	return nil
 }
 
+// MeasureClockNear is the wide search of MeasureClock in only those tiles in which expected puts the host's packets.
+func (p *Pair) MeasureClockNear(tile timeline.Tile, expected *Clock) *Clock {
+	window := timeline.Range{Start: tile.Range().Start - expected.GetOffset(), End: tile.Range().End - expected.GetOffset()}.Widen(unmeasuredMargin)
+	for shift := range iterateShifts {
+		if (tile + shift).Range().Widen(timeline.TileLength).Overlaps(window) {
+			if clock := p.measureAround(tile, tile+shift); clock != nil {
+				return clock
+			}
+		}
+	}
+	return nil
+}
+
 // iterateShifts yields the centers of the groups of three tiles that cover SearchRadius, other than 0.
 func iterateShifts(yield func(timeline.Tile) bool) {
 	for _, step := range [...]timeline.Tile{-3, 3} {
@@ -107,6 +120,12 @@ func indexNearby(connections []*flow.Connection, direction flow.Direction) (inde
 
 // compareTile returns the comparison of the peer's tile with the three tiles of the host that hold its packets.
 func (p *Pair) compareTile(tile timeline.Tile) *comparison {
+	// Under skew, the host's tiles at the peer's time hold none of its packets, and may not have arrived yet.
+	if shift := p.estimate.GetTileShift(); shift != 0 {
+		if shifted := p.compareAround(tile, tile+shift); shifted.allowsClock(p.estimate) {
+			return shifted
+		}
+	}
 	compared := p.compareAround(tile, tile)
 	if !compared.showsAgreedClocks() && len(p.Peer.ReadPackets(tile).Connections) > 0 {
 		compared = p.compareAround(tile, tile+p.Context.EstimateClock(tile).GetTileShift())
@@ -125,6 +144,14 @@ func (p *Pair) compareTile(tile timeline.Tile) *comparison {
 
 func (c *comparison) showsAgreedClocks() bool {
 	return c.clock.HasLatency() && c.clock.GetTileShift() == 0
+}
+
+// allowsClock reports whether the anchors of c have the offset of estimate, or else a loss burst explains why it has none.
+func (c *comparison) allowsClock(estimate *Clock) bool {
+	if c.clock == nil {
+		return estimate.HasLatency() && !c.exceedsBurst()
+	}
+	return measureDistance(c.clock.GetOffset(), estimate.GetOffset()) <= estimate.GetUncertainty()
 }
 
 // estimateClock is Context.EstimateClock, unless the packets of tile suffice.
@@ -162,6 +189,10 @@ func (p *Pair) compareAround(tile, center timeline.Tile) *comparison {
 		source := &connections[i]
 		tuple := FindOwnFlow(source, p.Host.ReadPackets, center)
 		own, atPeer := readNearby(p.Host, tuple, center), readNearby(p.Peer, source.Flow, tile)
+		if p.Context.HasError() { // every segment would seem missed, and be searched
+			*result = comparison{}
+			return result
+		}
 		for _, direction := range directions {
 			result.addFlow(Segment{Source: source, Flow: tuple, Direction: direction}, own, atPeer)
 		}
@@ -216,5 +247,5 @@ func (p *Pair) findClock(tile timeline.Tile) (clock *Clock) {
 			return clock
 		}
 	}
-	return MergeClocks(clock, p.Context.EstimateClock(tile))
+	return MergeClocks(clock, p.Context.EstimateClock(tile+min(p.estimate.GetTileShift(), 0)))
 }

@@ -20,6 +20,7 @@ func (p *Pair) EstimateOffset(tile timeline.Tile) int64 { return p.estimateClock
 // JoinTile returns the segments that passed the host's tap within BurstRadius of tile, and that only the peer's tap holds.
 func (p *Pair) JoinTile(tile timeline.Tile) (missed []Segment) {
 	estimate := p.estimateClock(tile)
+	p.estimate = estimate
 	window := estimate.ConvertRange(tile.Range())
 	for peerTile, last := p.ListPeerTiles(tile); peerTile <= last; peerTile++ {
 		if !p.holdsWindow(tile, p.Peer.ReadPackets(peerTile), window, estimate) && !p.matchesShifted(peerTile, estimate) {

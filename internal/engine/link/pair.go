@@ -57,6 +57,8 @@ type Context interface {
 	MayHaveOpenCall(tuple wire.Flow, last timeline.Tile) bool
 	// AwaitTile records that the outcome of a captured call depends on tile of the host's tap.
 	AwaitTile(tile timeline.Tile)
+	// HasError reports whether a read has failed. Both taps then seem empty, and the result is discarded.
+	HasError() bool
 }
 
 // Pair joins the tap of a host with that of one peer. Directions are relative to the host. It is not safe for concurrent use.
@@ -67,6 +69,7 @@ type Pair struct {
 	// Horizon is the number of tiles for which a connection can be idle with an open call.
 	Horizon timeline.Tile
 
+	estimate     *Clock                           // of the tile that is being joined; may be nil
 	comparisons  map[[2]timeline.Tile]*comparison // by the arguments of compareAround
 	orderedTiles []*flow.Packets                  // of either tap, for which IsOverlaid is false
 	indexes      flow.SegmentIndexes

@@ -73,6 +73,7 @@ const (
 	recentBlockStage
 	packetTimeStage
 	receptionGapStage
+	expectedClockStage
 	// Only a reader keeps the results of the remaining stages; see keepResult.
 	boundaryStage
 	holeTrafficStage

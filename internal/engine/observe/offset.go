@@ -184,6 +184,36 @@ func (p *peerTap) measureClock(tile timeline.Tile, isWide bool) (clock *link.Clo
 func (p *peerTap) compareForClock(isWide bool) *link.Clock {
 	if isWide && hasCoverage(p.ReadPackets(p.tile)) && len(p.listUnreadable()) == 0 {
 		p.prefetchAroundSkew()
+		if expected := p.readExpectedClock(); expected != nil {
+			window := expected.ConvertRange(p.tile.Range())
+			p.readTiles(timeline.TileAt(window.Start), timeline.TileAt(window.End-1)) // if they are pending, no work precedes the error
+			if clock := p.pair.MeasureClockNear(p.tile, expected); clock != nil {
+				return clock
+			}
+		}
 	}
 	return p.pair.MeasureClock(p.tile, isWide)
+}
+
+func getExpectedClockTile(tile timeline.Tile) timeline.Tile {
+	return getSlotStart(tile - prefetchRadius)
+}
+
+// readExpectedClock returns the result of a wide search in earlier traffic, or nil. That awaits no tile, and the tiles of one slot share
+// it. It only says where to search first, so the coverage that it lacks does not count.
+func (p *peerTap) readExpectedClock() *link.Clock {
+	peer := p.peer
+	key := Key{Tile: getExpectedClockTile(p.tile), Host: p.host, Stage: expectedClockStage, Part: int32(peer)}
+	return readPart(p.reader, key, func(r *reader, last timeline.Tile) *tileClock {
+		tap, result := newRepair(r, last).getPeerTap(peer), &tileClock{}
+		for tile, connection := range tap.iterateTraffic(peer, last) {
+			if connection.State&(flow.StateReceiving|flow.StateDatagram) != 0 {
+				tap.readTiles(tile-prefetchRadius, tile+prefetchRadius)
+				result.Clock = tap.pair.MeasureClock(tile, true)
+				break
+			}
+		}
+		r.missing = nil
+		return result
+	}).Clock
 }

@@ -61,6 +61,16 @@ func (r *repair) fetchExchanges(tiles []peerTile) {
 	}
 }
 
+// readTiles reads the peer's tiles from first to last in one batch.
+func (p *peerTap) readTiles(first, last timeline.Tile) {
+	p.announceReads(first, last)
+	var tiles []peerTile
+	for tile := first; tile <= last; tile++ {
+		tiles = append(tiles, peerTile{p, tile})
+	}
+	p.fetchExchanges(tiles)
+}
+
 // ReadPackets implements link.Tap.
 func (p *peerTap) ReadPackets(tile timeline.Tile) *flow.Packets {
 	if exchange := p.exchanges[tile]; exchange != nil {
@@ -158,6 +168,9 @@ func (p *peerTap) MayHaveOpenCall(tuple wire.Flow, last timeline.Tile) bool {
 		}
 	})
 }
+
+// HasError implements link.Context.
+func (p *peerTap) HasError() bool { return p.err != nil }
 
 // AwaitTile implements link.Context.
 func (p *peerTap) AwaitTile(tile timeline.Tile) { p.awaitTile(tile, p.tile.Range()) }

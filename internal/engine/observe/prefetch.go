@@ -40,27 +40,39 @@ func (p *peerTap) prefetchAroundSkew() {
 	p.isPrefetched = true
 	slotStart := getSlotStart(p.tile)
 	first, end := slotStart-prefetchRadius, slotStart+timeline.Tile(timeline.CountTiles(timeline.SlotLength))+prefetchRadius
-	prefetchOnce := func(part deployment.HostIndex, peers ...deployment.HostIndex) {
+	var requests []ExchangeRequest
+	addOnce := func(part deployment.HostIndex, addRequests func()) {
 		// The only error is that of a cancellation, which the next read returns too.
 		_, _ = p.store.Memoize(Key{Tile: slotStart, Host: p.host, Stage: prefetchStage, Part: int32(part)}, func(Store) (Result, error) {
-			var requests []ExchangeRequest
-			for tile := first; tile < end; tile++ {
-				for _, peer := range peers {
-					requests = append(requests, ExchangeRequest{Host: peer, Peer: p.host, Tile: tile}, p.newRunRequest(peer, tile))
-				}
-				if part == p.peer {
-					requests = append(requests, ExchangeRequest{Host: p.host, Peer: part, Tile: tile},
-						ExchangeRequest{Host: p.host, Peer: part, Tile: tile, SelectsRuns: true})
-				}
-			}
-			prefetcher.PrefetchExchanges(requests)
+			addRequests()
 			return &stageResult{}, nil
 		})
 	}
-	if neighbours := p.listConsultedNeighbours(); len(neighbours) <= maxPrefetchedPeerCount && slices.Contains(neighbours, p.peer) {
-		prefetchOnce(deployment.UnknownHost, neighbours...)
+	addPeer := func(peer deployment.HostIndex) {
+		for tile := first; tile < end; tile++ {
+			requests = append(requests, ExchangeRequest{Host: peer, Peer: p.host, Tile: tile}, p.newRunRequest(peer, tile))
+		}
 	}
-	prefetchOnce(p.peer, p.peer)
+	addOnce(p.peer, func() {
+		addPeer(p.peer)
+		for tile := first; tile < end; tile++ {
+			requests = append(requests, ExchangeRequest{Host: p.host, Peer: p.peer, Tile: tile},
+				ExchangeRequest{Host: p.host, Peer: p.peer, Tile: tile, SelectsRuns: true})
+		}
+		for tile := getExpectedClockTile(p.tile) - prefetchRadius; tile < first; tile++ {
+			requests = append(requests, ExchangeRequest{Host: p.peer, Peer: p.host, Tile: tile})
+		}
+		if neighbours := p.listConsultedNeighbours(); len(neighbours) <= maxPrefetchedPeerCount && slices.Contains(neighbours, p.peer) {
+			addOnce(deployment.UnknownHost, func() {
+				for _, peer := range neighbours {
+					if peer != p.peer {
+						addPeer(peer)
+					}
+				}
+			})
+		}
+		prefetcher.PrefetchExchanges(requests)
+	})
 }
 
 // joinTaps calls joinTile for each of taps. Each may read further tiles of its peer, one after another. So each pauses before a read

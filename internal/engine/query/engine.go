@@ -49,7 +49,8 @@ type Engine struct {
 	checker    *check.Checker
 
 	hostHistories     []atomic.Pointer[hostHistory] // by host
-	releasable        []releasableKeys              // by host
+	skewedTiles       skewTable
+	releasable        []releasableKeys // by host
 	getVariants       func() [LockIndex + 1]uint64
 	reproducibleReads bool
 	prefetches        prefetchTable
@@ -75,6 +76,7 @@ func NewEngine(interactionModel *model.Model, source capture.Source, options Opt
 	e.id = e.resources.registerEngine(e)
 	e.hostHistories = make([]atomic.Pointer[hostHistory], len(interactionModel.Deployment.Hosts))
 	e.releasable = make([]releasableKeys, len(interactionModel.Deployment.Hosts))
+	e.skewedTiles = make(skewTable, len(interactionModel.Deployment.Hosts))
 	e.getVariants = sync.OnceValue(e.computeVariants)
 	for _, host := range interactionModel.Deployment.Hosts {
 		e.hostNames = append(e.hostNames, host.Name)

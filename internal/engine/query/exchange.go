@@ -51,7 +51,7 @@ func (s *Session) encodeExchange(ctx context.Context, request observe.ExchangeRe
 var exchangeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*flow.Packets, error) {
-	for _, request := range requests {
+	for _, request := range slices.Backward(requests) { // the next attempt then awaits the latest tile
 		if err := l.view.checkArrival(request.Host, request.Tile.Range()); err != nil {
 			return nil, l.recorder.recordError(err)
 		}

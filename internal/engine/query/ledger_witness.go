@@ -42,7 +42,7 @@ func (w callWitness) findEnd(call *wire.Event, isCaller bool) (reader *hostReade
 	}
 	probe, reader := stitch.NewProbe(call.Peer, call), w.forkReader(call.Peer)
 	probe.Outbound, probe.Radius = isCaller, stitch.MaxSkew
-	if end, err = reader.findEvent(probe, false); end == nil && err == nil {
+	if end, _, err = reader.findOtherEnd(probe); end == nil && err == nil {
 		end, _, err = reader.findRetransmittedEvent(probe)
 	}
 	return reader, end, err

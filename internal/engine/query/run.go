@@ -58,14 +58,14 @@ func (r *hostReader) FindRun(_ context.Context, probe stitch.Probe) (stitch.Matc
 
 func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	r.dependencies = dependencies{}
-	event, err := r.findEvent(probe, false)
+	event, isAtOffset, err := r.findOtherEnd(probe)
 	if err == nil && event == nil && probe.FieldDigest != 0 {
 		anyFields := probe
 		anyFields.FieldDigest = 0
 		event, err = r.findEvent(anyFields, false)
 	}
 	var wrappedSkew []timeline.Missing
-	if err == nil && event != nil {
+	if err == nil && event != nil && !isAtOffset {
 		if rivals, err := r.listMissingRivals(probe, event); err != nil || len(rivals) > 0 {
 			return stitch.Match{Missing: timeline.NormalizeMissing(r.missing), SearchMissing: rivals}, err
 		}
@@ -148,14 +148,7 @@ func (r *hostReader) requireSkewedCoverage(probe stitch.Probe) error {
 	if len(outside) == 0 {
 		return nil
 	}
-	remote := probe.ID.Flow.Source
-	if probe.Outbound {
-		remote = probe.ID.Flow.Destination
-	}
-	for _, peer := range r.engine.model.Deployment.ListAddressHosts(remote.Addr()) {
-		if peer == r.host || !r.engine.model.Deployment.Hosts[peer].IsCaptured() {
-			continue
-		}
+	for _, peer := range r.listProbedPeers(probe) {
 		offset, err := r.engine.observer.BoundOffset(r.tileLoader, peer, r.host, probe.Time)
 		if err != nil {
 			return err

@@ -1,0 +1,52 @@
+package query_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// The copy of a message lies one skew later. Searches on both sides of each hop used to read three skews beyond the window.
+func TestQueryUnderSkewAwaitsOnlyOneSkew(t *testing.T) {
+	t.Parallel()
+	const skew, usualReach, queryCount = 1900 * millisecond, 1500 * millisecond, 16
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 600, Duration: 20 * time.Second, Seed: 110001, ProfileMessages: 5000})
+	source := workloadtest.ShiftClocks(w.Captures, w.Captures.Hosts()[:3], int64(skew))
+	engine, awaitingCount := w.NewEngine(t, source, query.Options{}), 0
+	for index := range int64(queryCount) {
+		start := getSpan(t, w).Start + 9e9 + index*timeline.TileLength
+		request := trace.Query{Start: trace.Time(start), End: trace.Time(start + 1e7), Host: w.Captures.Hosts()[index%6]}
+		// The engine that has answered earlier queries searches in another order than a new one.
+		expected := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}), request).AppendJSON(nil)
+		var pending []query.PendingRange
+		for host := range w.Model.Deployment.Hosts {
+			pending = append(pending, query.PendingRange{Host: deployment.HostIndex(host), AwaitEnd: math.MaxInt64,
+				Range: timeline.Range{Start: start + int64(skew+usualReach), End: math.MaxInt64}})
+		}
+		answer, err := executeQuery(t, engine.NewSession(query.SessionOptions{Pending: pending}), request)
+		if _, isPending := errors.AsType[*query.PendingError](err); isPending {
+			awaitingCount++
+			answer, err = executeQuery(t, engine.NewSession(query.SessionOptions{}), request)
+		}
+		testutil.NoError(t, err)
+		if actual := answer.AppendJSON(nil); answer.Status != trace.Complete || !bytes.Equal(actual, expected) {
+			t.Errorf("the answer to %+v is %.400s\nexpected the complete %.400s", request, actual, expected)
+		}
+	}
+	if awaitingCount > queryCount/4 {
+		t.Errorf("%d of %d queries await time over %v after their window, expected at most a quarter", awaitingCount, queryCount, skew+usualReach)
+	}
+	if !engine.IsSkewed(0, getSpan(t, w).End) || engine.IsSkewed(0, getSpan(t, w).End+int64(time.Hour)) {
+		t.Error("host 0 must count as skewed near the queries, and only there")
+	}
+}
