@@ -85,7 +85,7 @@ func (c *Coordinator) recordDemand(engine *query.Engine, task *query.Task, isLoc
 	if task.Kind != query.TileTask || !task.Priority.IsQuery() || !c.options.Presolves {
 		return
 	}
-	c.presolver.RecordDemand(task.Tile)
+	c.presolver.RecordDemand(task.Tile, task.Column)
 	if isLocal && task.Column == query.Decisions {
 		c.presolver.RecordSolvedTile(engine.Model().Deployment.Hosts[task.Host].Name, task.Tile)
 	}

@@ -59,8 +59,10 @@ func (p *Presolver) runBackfill(ctx context.Context) {
 func (p *Presolver) visitDueBlocks(ctx context.Context, list *blockList, pending []api.PendingRange) bool {
 	start := time.Now()
 	changed, trusted := list.listDue(start, p.demand.listBlocks())
-	// The passes will derive that time, once the late agents have delivered it.
-	changed = slices.DeleteFunc(changed, func(next *block) bool { return next.span.End > p.heldEnd.Load() })
+	// The passes will derive the time from heldEnd on, once the late agents have delivered it.
+	changed = slices.DeleteFunc(changed, func(next *block) bool {
+		return next.span.End > p.heldEnd.Load() || p.demandedSlots.hasDueSlot(next.span)
+	})
 	p.backlogCount.Store(int64(len(changed)))
 	for index, next := range slices.Concat(changed, trusted) {
 		if time.Since(start) > maxRoundTime || ctx.Err() != nil {

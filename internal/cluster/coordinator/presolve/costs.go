@@ -78,6 +78,12 @@ func (t *costTable) findDecisions(host string) *pass {
 	return nil
 }
 
+// isAheadOfPass reports whether a pass of this collector has yet to leave the deltas of slot of host.
+func (t *costTable) isAheadOfPass(host string, slot timeline.Slot) bool {
+	decisions := t.findDecisions(host)
+	return decisions != nil && decisions.deltas.getNextTile() < getFirstTile(slot+1)
+}
+
 // MeasurePassTimes returns the cores that the passes of each host would hold if they skipped nothing. Decisions that are not
 // essential count in part, since a collector that lacks cores only for those is not overloaded.
 func (p *Presolver) MeasurePassTimes() api.PassTimes {

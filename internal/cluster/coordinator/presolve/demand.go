@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
 )
 
 const (
@@ -46,8 +47,14 @@ func (t *demandTable) listBlocks() map[int64]bool {
 	return starts
 }
 
-// RecordDemand takes a tile of which a query has found no record. Its time then precedes other time.
-func (p *Presolver) RecordDemand(tile timeline.Tile) { p.demand.addTile(tile) }
+// RecordDemand takes a tile of which a query has found no record of column. Its time then precedes other time.
+func (p *Presolver) RecordDemand(tile timeline.Tile, column query.Column) {
+	p.demand.addTile(tile)
+	// The passes store the slots that they have not left. A query of those says nothing about their records.
+	if slot := timeline.SlotAt(tile.Range().Start); column == query.Deltas && slot.Range().End <= p.passedEnd.Load() {
+		p.demandedSlots.addSpan(slot.Range(), true)
+	}
+}
 
 // RecordSolvedTile takes a tile of host whose decisions a query gets from this collector. Only a whole slot can be stored, so it
 // queues the rest of that, unless a pass has yet to reach it.

@@ -2,6 +2,8 @@ package presolve
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -117,7 +119,14 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 			maxOffset = maxLateOffset
 		}
 		if !next.IsSilent() && now.Sub(time.Unix(0, next.Start)).Abs() <= maxOffset {
-			f.recordWatermark(next.Host, next.Start, now.Sub(f.polledAt), previous != nil && len(previous.listPending(next.Host)) > 0)
+			var earlier []api.PendingRange
+			if previous != nil {
+				earlier = previous.listPending(next.Host)
+			}
+			f.recordWatermark(next.Host, next.Start, now.Sub(f.polledAt), len(earlier) > 0)
+			if len(earlier) > 0 && next.Start-earlier[len(earlier)-1].Start > maxWatermarkStep+int64(now.Sub(f.polledAt)) {
+				f.demandedSlots.addSpan(timeline.Range{Start: earlier[len(earlier)-1].Start - usualLag, End: next.Start + timeline.SlotLength}, false)
+			}
 		}
 	}
 	f.polledAt = now
@@ -172,11 +181,17 @@ func (f *follower) adjustPostponement() {
 	f.postponement = min(max(f.postponement+int64(change*float64(postponementStep)), 0), maxPostponement)
 }
 
-// measureLags sets lags and isBehind.
+// measureLags sets lags, passedEnd and isBehind.
 func (f *follower) measureLags() {
 	var lags [query.ColumnCount]int64
 	var essentialCount, overdueCount int
+	var positions []int64
 	for _, host := range f.hosts {
+		if host.passes != nil {
+			positions = append(positions, host.passes[query.Deltas].nextStart.Load())
+		} else {
+			positions = append(positions, host.watermark-usualLag)
+		}
 		for _, running := range host.passes {
 			lags[running.column] = max(lags[running.column], running.getLag(host.hostState)+max(host.polledWatermark-f.heldEnd.Load(), 0), 1)
 			if !running.isEssential() {
@@ -190,6 +205,11 @@ func (f *follower) measureLags() {
 	}
 	for column, lag := range lags {
 		f.lags[column].Store(lag)
+	}
+	if slices.Sort(positions); len(positions) > 0 {
+		f.passedEnd.Store(positions[len(positions)/2])
+	} else {
+		f.passedEnd.Store(math.MaxInt64)
 	}
 	f.isBehind.Store(overdueCount*behindDivisor > essentialCount)
 }

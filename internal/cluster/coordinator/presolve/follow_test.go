@@ -175,3 +175,15 @@ func TestTileThatAQueryHasSolvedIsStoredAndNotSolvedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoHostsWhoseClocksAreBehindHoldNoOtherPass(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.agentDelays = map[string]int64{c.Hosts()[0]: int64(45 * time.Second), c.Hosts()[1]: int64(45 * time.Second)}
+		startPresolver(t, c)
+		c.sleepUntil(11 * time.Second)
+		if count := c.countValidSlots(t, 6*time.Second); count != len(c.Hosts())-2 {
+			t.Errorf("3 s after a slot, %d hosts have its decisions, expected %d", count, len(c.Hosts())-2)
+		}
+	})
+}

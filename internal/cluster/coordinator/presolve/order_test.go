@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
 )
 
 func TestQueuedSlotsStartWithDemandAndThenWithValue(t *testing.T) {
@@ -18,7 +19,7 @@ func TestQueuedSlotsStartWithDemandAndThenWithValue(t *testing.T) {
 		{hostSlot: hostSlot{"earlier", 3}, value: 1},
 	}
 	p := New(nil)
-	p.RecordDemand(getFirstTile(demanded))
+	p.RecordDemand(getFirstTile(demanded), query.Decisions)
 	for _, next := range slices.Backward(expected) {
 		p.coldSlots.addSlot(next)
 	}

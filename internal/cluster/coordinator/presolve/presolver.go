@@ -77,7 +77,9 @@ type Presolver struct {
 	// The weights of the attempts at a tile that have derived it, and that have awaited an agent, since the latest poll.
 	derivedWeight, awaitedWeight atomic.Int64
 	heldEnd                      atomic.Int64 // the time up to which late agents let the passes run, or math.MaxInt64
+	passedEnd                    atomic.Int64 // the time that most passes of deltas have left
 	costs                        costTable
+	demandedSlots                demandedSlots
 	demand                       demandTable
 	hotSlots, coldSlots          slotQueue
 	skipRate                     skipRate
@@ -88,6 +90,7 @@ type Presolver struct {
 func New(cluster Cluster) *Presolver {
 	p := &Presolver{cluster: cluster, hotSlots: slotQueue{added: make(chan struct{}, 1)}, coldSlots: slotQueue{added: make(chan struct{}, 1)}}
 	p.heldEnd.Store(math.MaxInt64)
+	p.passedEnd.Store(math.MaxInt64)
 	return p
 }
 
@@ -97,6 +100,7 @@ func (p *Presolver) Run(ctx context.Context) {
 	loops.Go(func() { p.followLiveHosts(ctx) })
 	loops.Go(func() { p.followFailureIndexes(ctx) })
 	loops.Go(func() { pprof.Do(ctx, pprof.Labels(workLabel, "backfill"), p.runBackfill) })
+	loops.Go(func() { pprof.Do(ctx, pprof.Labels(workLabel, "demanded"), p.completeDemandedDeltas) })
 	for range p.cluster.Scheduler().CoreCount() {
 		loops.Go(func() { p.completeSlots(ctx, &p.hotSlots, schedule.HotDecisions) })
 		loops.Go(func() { p.completeSlots(ctx, &p.coldSlots, schedule.Backlog) })

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kilntrace/internal/base/schedule"
-	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
@@ -142,13 +141,13 @@ func TestAbsentDeltasOfQueriedTimePrecedeHotDecisions(t *testing.T) {
 		c.sleepUntil(time.Minute)
 		occupyCores(t.Context(), c.Scheduler(), schedule.HotDecisions, 0)
 		slot := timeline.SlotAt(c.captured.Start) + 2
-		startPresolver(t, c).RecordDemand(getFirstTile(slot))
+		startPresolver(t, c).RecordDemand(getFirstTile(slot), query.Deltas)
 		c.sleepUntil(time.Minute + 5*time.Second)
-		testutil.ExpectFailure(t, "site-overload", func(t testing.TB) {
-			if len(c.ListRecords(c.Hosts()[0], slot.Range(), c.engine.GetVariant(query.Deltas))) == 0 {
-				t.Error("5 s after a query, its slot has no deltas")
+		for _, host := range c.Hosts() {
+			if spans := c.ListRecords(host, c.captured, c.engine.GetVariant(query.Deltas)); !slices.Contains(spans, slot.Range()) {
+				t.Errorf("5 s after a query of %v, %s has the deltas of %v", slot.Range(), host, spans)
 			}
-		})
+		}
 	})
 }
 

@@ -25,8 +25,9 @@ const (
 // Nearly every host has a peer among a few dozen late agents. Passes that each followed their own latest peer would be at different tiles, and
 // share none of the parsed ones. So all follow the late agents together, unless those are only stragglers.
 const (
-	// One host and one more in stragglerDivisor can be late without delaying the passes of others than their peers.
-	stragglerDivisor = 200
+	// minStragglerCount hosts and one more in stragglerDivisor can be late without delaying the passes of others than their peers. A host whose
+	// clock is behind seems late for good.
+	minStragglerCount, stragglerDivisor = 2, 64
 	// maxLateOffset is maxLiveOffset for a host that has been live, and has fallen behind.
 	maxLateOffset = 10 * time.Minute
 )
@@ -41,7 +42,7 @@ func (f *follower) holdPasses() {
 	}
 	slices.Sort(watermarks)
 	heldEnd := int64(math.MaxInt64)
-	if index := 1 + len(watermarks)/stragglerDivisor; index < len(watermarks) && watermarks[len(watermarks)-1] > watermarks[index]+wire.MaxSkew {
+	if index := minStragglerCount + len(watermarks)/stragglerDivisor; index < len(watermarks) && watermarks[len(watermarks)-1] > watermarks[index]+wire.MaxSkew {
 		heldEnd = watermarks[index] + wire.MaxSkew
 	}
 	f.heldEnd.Store(heldEnd)

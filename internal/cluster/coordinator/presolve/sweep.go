@@ -76,12 +76,15 @@ func (v *visit) sweepHosts(ctx context.Context, session *query.Session, plans []
 	if len(plans) == 0 {
 		return nil
 	}
-	defer v.pace.setPosition(NoPosition)
-	scheduler := session.Engine().Scheduler()
+	progress, taskCount := &v.pace, tasksPerCore*session.Engine().Scheduler().CoreCount()
+	if v.isDemanded { // its exchanges carry no position
+		progress = &pace{}
+	}
+	defer progress.setPosition(NoPosition)
 	for tile := timeline.TileAt(v.span.Start); tile <= timeline.TileAt(v.span.End); tile++ {
 		start := time.Now()
-		v.pace.setPosition(min(tile, timeline.TileAt(v.span.End-1)))
-		err := schedule.RunAll(ctx, len(plans), tasksPerCore*scheduler.CoreCount(), func(ctx context.Context, index int) error {
+		progress.setPosition(min(tile, timeline.TileAt(v.span.End-1)))
+		err := schedule.RunAll(ctx, len(plans), taskCount, func(ctx context.Context, index int) error {
 			plan, start := plans[index], time.Now()
 			v.deriveTile(ctx, session, plan, tile, query.Deltas)
 			if !plan.isHot {
@@ -95,7 +98,7 @@ func (v *visit) sweepHosts(ctx context.Context, session *query.Session, plans []
 		}
 		// The slowest hosts start first, so that the cores are busy until the end of a tile.
 		slices.SortStableFunc(plans, func(a, b *hostPlan) int { return cmp.Compare(b.stepTime, a.stepTime) })
-		v.pace.waitForPeers(ctx, time.Since(start))
+		progress.waitForPeers(ctx, time.Since(start))
 	}
 	return nil
 }
@@ -110,7 +113,7 @@ func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *ho
 		return 0
 	}
 	v.hasDerived.Store(true)
-	for isBehind := v.isBehind.Load() || v.hasShedWithin(backfillPause); isBehind && wait.Sleep(ctx, behindPause); {
+	for isBehind := !v.isDemanded && (v.isBehind.Load() || v.hasShedWithin(backfillPause)); isBehind && wait.Sleep(ctx, behindPause); {
 		isBehind = v.hasShedWithin(backfillPause)
 	}
 	isLast := tile+1 == getFirstTile(slot+1)

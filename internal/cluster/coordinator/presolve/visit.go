@@ -34,6 +34,7 @@ type visit struct {
 	snapshot                 *snapshot
 	hasDerived, isUnfinished atomic.Bool
 	isPostponed              bool
+	isDemanded               bool                       // see completeDemandedDeltas
 	hasDeferred              bool                       // the decisions of the deltas that it has derived
 	hasBacklog               [slotsPerBlock]atomic.Bool // by slot: some host has yet to deliver it
 }
@@ -173,7 +174,7 @@ func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, h
 		return nil
 	}
 	for column := range query.ColumnCount {
-		if !isUntrusted(trusted[column]) {
+		if !isUntrusted(trusted[column]) || v.isDemanded && (column != query.Deltas || v.costs.isAheadOfPass(name, slot)) {
 			continue
 		}
 		if found, _ := v.findSlot(ctx, session, host, slot, column); !found { // deriveTile returns the same error
