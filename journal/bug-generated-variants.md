@@ -66,3 +66,37 @@ With uniform tap loss, 11 of 1,000 fail, and 0.55% of the verdicts have several 
 | Each tap misses another segment of one message, which becomes a gap. | 30676 of the other executions | Not attempted. |
 | A write waits 1 s for a repeated SYN, and goes to the wrong request. | 61272 | Not attempted. |
 | The caller ignored an RST that followed lost bytes, but the call is `aborted`. | 61198 | Ignoring an RST that the caller answers with an older acknowledgement did not change the answer, and was reverted. |
+
+## Second pass
+
+**Found by** `kilnsim wire check`: 116 of the 6,000 variants from seed 110000 of 400 executions (110000 onwards) failed, and so did 13 of 1,600 lossless executions (112000 onwards). These are tuning seeds now.
+Six executions that fail without any tap loss gave half of the 116, so lossless runs of many executions find more for their time than variants do.
+Each fix has a row of that seed in `regressions.json`, which failed before it.
+
+| Symptom | Cause | Fix | Seed |
+|---|---|---|--:|
+| A hung HTTP call was `answered`. | A hole that both taps had on another connection of the pool was given to it. | Where a connection has roles, only its own holes can hold its replies. | 113858 |
+| An answered call was `unanswered`. | The server's FIN overtook a reply that the network lost twice, and ended the search. | A FIN is no signal while the host asks for earlier bytes (`IsInboundStalled`). | 518, 1206 |
+| An aborted call was `answered`, or had a false `capture_loss`. | The network lost a part of a message before an RST, and that passed for a loss of the tap. | The host's acknowledgement shows that it lacks those bytes. | 1248, 110760 |
+| Calls were doubled after a link interruption. | The sender sent new bytes before it repeated a segment that was lost again. A retransmission in the tile before then passed for the flow's earlier activity. | The search for the first transmission passes one more such tile. | 110504 |
+| A gap beside its own message. | The sender's tap and the network lost one segment, and its retransmission came after the next tile. | An unacknowledged outbound hole awaits that retransmission. | 112708 |
+| Every response of a pipeline was under the next request, at 1. | The tap had the SYN and missed the first request, whose range could count as empty. | The first response answers that range. | 111858 |
+| A reply was under a call of another connection, at 1. | That call had the same id, and the hole of the reply's own idle connection was searched later. | That hole excludes the other call, unless the pool has one counter. | 112432 |
+| A caller without a tap had certainly got a reply that the network lost. | Only a retransmission or the caller's RST counted as a sign. | So does a later segment that does not acknowledge it, and a rejected RST. Both outcomes are stated. | 110394, 115426 |
+| A late reply was certainly taken. | The run counted as known, although no tap had anything that it sent afterwards. | Both outcomes are stated. | 112769 |
+| A `connection_timeout` beside the call of that connection. | The network lost all that followed the SYN-ACK, and the caller reset its repetition. | The caller's tap is asked, as for an abort. | 115586 |
+| A timeout had the candidate `answered` in lossless captures. | Its FIN passed for a half-close, since the wait for the handshake did not count. | It counts. | 110242 |
+
+Seed 115426 passed before, and failed once the other fixes were in: its doubt had been an accident.
+
+**What failed.**
+
+- A loss probe with new bytes moves the start of a backlog past writes that were queued before it (110104). Keeping the start after a segment without PSH changed nothing, since Linux sets PSH on each burst that it segments.
+  Keeping it after two segments of one length turned the split trace into a wrong parent, and was reverted.
+- Deciding the timeout of 110242 from the solver's write time changed nothing: a timer's run has none.
+
+**Cost.** A tile with an outbound hole and a later unacknowledged segment is final only at the acknowledgement, the retransmission, or 4 s after the last attempt. The search for a reply behind an overtaking FIN
+lasts until that reply, an RST or `--max-activation`.
+
+**Not attempted.** A refusal that the network loses on its way to a caller without a tap (110360), and a datagram that it loses within 10 ms of a tap's burst (112773), give the packets of the usual case.
+A RaSTA telegram that is retransmitted for 2 s splits its trace (110379), and a hole with several pipelined requests shifts the later responses (115762).

@@ -178,6 +178,8 @@ func (c *connectionDecoder) findEarlyOutcome(a *attempt) {
 				if direction != a.direction || segment.Flags != packet.RST || segment.Time < a.syn.Time+maxRejectionDelay {
 					a.outcome = wire.NoConnectionError
 					c.findRejection(a, answer.offset, answer.Time)
+				} else if a.direction == flow.Inbound && c.hasCallerWritten(a, answer.Time) {
+					a.outcome = wire.NoConnectionError
 				}
 				return
 			case direction != a.direction && segment.Flags&packet.RST != 0:

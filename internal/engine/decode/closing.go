@@ -99,7 +99,8 @@ func (c *connectionDecoder) addAborts() {
 		if !c.session.Span.Contains(max(closing.First, call.Time+1)) || call.Time < c.session.Span.Start-c.getMaxPause() || c.lacksTileSince(call.Time) {
 			continue
 		}
-		if closing.AcceptedPosition > hole+finLength {
+		isLostByNetwork := replies == flow.Inbound && closing.IsReset && c.session.IsInboundStalled() && c.session.GetSender(replies).Acknowledged == hole
+		if closing.AcceptedPosition > hole+finLength && !isLostByNetwork {
 			c.addAcknowledgedMiss(c.session.FindAcknowledgementTime(replies, hole+1))
 			continue
 		}
@@ -137,6 +138,7 @@ func (c *connectionDecoder) addSignals() {
 			session.AddSignal(dissect.IdleReset, closing.Direction, closing.First)
 		case closing.IsReset:
 			session.AddSignal(dissect.Reset, closing.Direction, closing.First)
+		case closing.Direction == flow.Inbound && session.IsInboundStalled(): // it has overtaken bytes that are still retransmitted
 		case !session.IsIdle:
 			session.AddSignal(dissect.Close, closing.Direction, closing.First)
 		}

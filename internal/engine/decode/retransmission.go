@@ -56,6 +56,9 @@ func (h *history) searchTransmissions(direction flow.Direction, sequence uint32)
 	first = -1
 	// An acknowledgement of the sender shows that it has sent those bytes, but not when. hasCopy is set once a payload does.
 	hasContext, hasCopy := false, false
+	// A sender repeats the bytes after sequence, or sends new ones, before that one if the network loses it again. The tile before those
+	// may then hold only a retransmission of earlier bytes, so it proves nothing alone.
+	isSkipped := false
 	earliestActivity := 0
 	isAcknowledged, isTested := false, false
 	// In the usual case, the first tile with a segment ends the search.
@@ -69,12 +72,17 @@ func (h *history) searchTransmissions(direction flow.Direction, sequence uint32)
 			first, earliestCopy = offset, offset
 			hasContext = flow.Subtract(segments[0].GetEnd(), sequence) <= 0
 			hasCopy = slices.ContainsFunc(segments, func(s flow.Segment) bool { return s.Length > 0 && flow.Subtract(s.GetEnd(), sequence) > 0 })
+			isSkipped = direction == flow.Outbound && !slices.ContainsFunc(segments, func(s flow.Segment) bool { return sequence-s.Sequence < s.Length })
+			hasCopy = hasCopy && !isSkipped
 		case len(segments) > 0:
 			if !hasContext {
 				first, hasContext = offset, true
 			}
 			if h.precedesFirstTransmission(offset, direction, sequence) {
-				return first, earliestCopy
+				if !isSkipped {
+					return first, earliestCopy
+				}
+				isSkipped = false
 			}
 		}
 		if h.isOpenedAt(0) || h.isOpenedAt(offset) {

@@ -203,6 +203,26 @@ func (s *Session) HoldsAllSent(direction flow.Direction) bool {
 	return !s.LacksCoverage && s.GetSender(direction).Sent <= s.Streams[direction].GetEnd()
 }
 
+// IsResetBefore reports whether the receiver of direction has reset the connection, and its close shows that it lacked a byte before end.
+func (s *Session) IsResetBefore(direction flow.Direction, end int) bool {
+	receiver := s.GetSender(direction.Reverse())
+	return receiver.Reset != nil && receiver.Close.Segment.Flags&packet.ACK != 0 && s.GetSender(direction).Acknowledged < end
+}
+
+// IsInboundStalled reports whether the host has captured a payload or a FIN after a hole, and then repeated its acknowledgement of the
+// bytes before that hole. The network has lost the hole, and no retransmission has filled it.
+func (s *Session) IsInboundStalled() bool {
+	sender, stream := s.GetSender(flow.Inbound), &s.Streams[flow.Inbound]
+	if sender.RepeatCount == 0 || sender.latestAcknowledged != sender.Acknowledged {
+		return false
+	}
+	if next := stream.FindRange(sender.Acknowledged); next < len(stream.Ranges) {
+		return stream.Ranges[next].Start > sender.Acknowledged && stream.Ranges[next].Segment.Time <= sender.acknowledgementTime
+	}
+	closing := sender.Close
+	return closing != nil && !closing.IsReset && closing.Position > sender.Acknowledged && closing.First <= sender.acknowledgementTime
+}
+
 // HasStalled reports whether direction has sent no new byte for duration. Its last bytes must be acknowledged or retransmitted.
 // Otherwise the tap has missed their acknowledgement, and so perhaps the bytes after them.
 func (s *Session) HasStalled(direction flow.Direction, duration int64) bool {

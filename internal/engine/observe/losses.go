@@ -132,10 +132,12 @@ func (r *reader) findLostCalls(hole decode.Hole, tile timeline.Tile) (calls []wi
 // listUnansweredCalls returns, in time order, the calls without a reply for which hole, which tile
 // revealed, is the first that can hold it.
 func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, tile timeline.Tile) (calls []*wire.Event) {
+	needsOwnConnection := r.decoder.GetTraits(hole.Flow).HasRoles
 	for next := timeline.TileAt(hole.Span.Start - pairingHorizon); next <= tile; next++ {
 		earlier := r.readMessages(next)
 		for _, call := range earlier.openCalls {
 			if call.Time < hole.Span.End && !call.DeliveryUnknown && !call.IsConnectionAttempt() && traffic.canCarryReply(hole, call) &&
+				(!needsOwnConnection || call.ID.Flow == hole.Flow.Reverse()) &&
 				!r.isAnswered(call, hole.Span.End+pairingHorizon, tile+1) {
 				calls = append(calls, call)
 			}

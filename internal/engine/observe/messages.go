@@ -61,6 +61,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			tap = r.decodeTile(tile, excludesPorts, read)
 		}
 		r.delayBlockedEvents(tile, tap)
+		r.removeRetransmittedHoles(tile, tap)
 		if r.markUnacknowledgedReplies(tap); r.err != nil {
 			return nil
 		}

@@ -163,10 +163,8 @@ func (s *callSearch) findCall() callLink {
 	if link, found := s.findLoss(timeline.Range{Start: s.reply.Time - lostCallLookback, End: s.reply.Time}); found {
 		return link
 	}
-	if s.reply.ID.Flow.Transport == wire.TCP {
-		if span := s.findLastIdleHole(timeline.Range{Start: s.reply.Time - s.model.Parameters.MaxActivation, End: s.reply.Time + 1}); !span.IsEmpty() {
-			return callLink{lossSpan: span}
-		}
+	if span := s.findOwnIdleHole(); !span.IsEmpty() {
+		return callLink{lossSpan: span}
 	}
 	searched := timeline.Range{Start: firstTile.Range().Start, End: s.reply.Time}
 	if s.acceptsSibling() && (len(s.listOwnMissing(searched)) == 0 || s.hasCommonCounter() || s.isOpenedAfter(firstTile.Range().Start)) {
@@ -347,7 +345,7 @@ func (s *callSearch) listOpenCalls(decoded *messages) []*wire.Event {
 }
 
 // acceptsSibling reports whether s.sibling can be the call, once the reply's own connection has none. It cannot if its own
-// connection answers it, or if the connections evidently number their calls separately.
+// connection answers it, if the reply's has lost bytes, or if the connections evidently number their calls separately.
 func (s *callSearch) acceptsSibling() bool {
 	if s.sibling == nil {
 		return false
@@ -364,7 +362,15 @@ func (s *callSearch) acceptsSibling() bool {
 			return false
 		}
 	}
-	return true
+	return s.findOwnIdleHole().IsEmpty() || s.hasCommonCounter()
+}
+
+// findOwnIdleHole is findLastIdleHole for any call of the reply. It returns an empty range unless that is on TCP.
+func (s *callSearch) findOwnIdleHole() timeline.Range {
+	if s.reply.ID.Flow.Transport != wire.TCP {
+		return timeline.Range{}
+	}
+	return s.findLastIdleHole(timeline.Range{Start: s.reply.Time - s.model.Parameters.MaxActivation, End: s.reply.Time + 1})
 }
 
 // hasCommonCounter reports whether the connections of the pool use one counter of call ids in the tiles around s.sibling.

@@ -11,7 +11,7 @@ import (
 )
 
 // markUnacknowledgedReplies sets DeliveryUnknown on the TCP replies of tap whose caller has no tap, and has not acknowledged them
-// although they were retransmitted or reset. Only an acknowledgement shows that such a caller got a reply.
+// although they were retransmitted or reset, or it has since acknowledged only earlier bytes. Only an acknowledgement shows that such a caller got a reply.
 func (r *reader) markUnacknowledgedReplies(tap *decode.Tap) {
 	for i := range tap.Events {
 		reply := &tap.Events[i]
@@ -30,13 +30,70 @@ func (r *reader) lacksAcknowledgement(sent *wire.Event) (hasSign bool) {
 	isRepetition := func(other flow.Segment) bool { // a nearer one may be a mirror's copy
 		return other.Time > sent.Time+burstRadius && other.Length > 0 && flow.Subtract(other.Sequence, uint32(sent.ID.Sequence)) <= 0
 	}
+	var latest *flow.Segment // received
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
 		part := r.readPackets(tile).FindConnection(sent.ID.Flow)
 		received := flow.SelectSegments(part.Segments[flow.Inbound], span)
 		if slices.ContainsFunc(received, func(segment flow.Segment) bool { return segment.Acknowledges(end) }) {
 			return false
 		}
-		hasSign = hasSign || slices.ContainsFunc(received, isReset) || slices.ContainsFunc(flow.SelectSegments(part.Segments[flow.Outbound], span), isRepetition)
+		hasSign = hasSign || slices.ContainsFunc(received, isReset) || slices.ContainsFunc(flow.SelectSegments(part.Segments[flow.Outbound], span), isRepetition) ||
+			hasRejectedReset(part, span)
+		if count := len(received); count > 0 {
+			latest = &received[count-1]
+		}
 	}
-	return hasSign
+	return hasSign || latest != nil && latest.Time > sent.Time+minRetransmissionDelay && !latest.Acknowledges(uint32(sent.ID.Sequence)+1)
+}
+
+// hasRejectedReset reports whether the peer of part answers an RST of the host in span by acknowledging less than that. It then lacks
+// earlier bytes (RFC 5961, section 3.2), which the host no longer retransmits.
+func hasRejectedReset(part *flow.Connection, span timeline.Range) bool {
+	sent := flow.SelectSegments(part.Segments[flow.Outbound], span)
+	index := slices.IndexFunc(sent, func(segment flow.Segment) bool { return segment.Flags&packet.RST != 0 })
+	if index < 0 {
+		return false
+	}
+	span.Start = sent[index].Time
+	return slices.ContainsFunc(flow.SelectSegments(part.Segments[flow.Inbound], span), func(answer flow.Segment) bool {
+		return answer.Flags == packet.ACK && answer.Length == 0 && !answer.Acknowledges(sent[index].Sequence)
+	})
+}
+
+// removeRetransmittedHoles removes the outbound TCP holes of tap whose bytes the network has lost too, and which the host's tap holds in a
+// later retransmission. That yields their messages. The decoder does not look that far ahead.
+func (r *reader) removeRetransmittedHoles(tile timeline.Tile, tap *decode.Tap) {
+	tap.Holes = slices.DeleteFunc(tap.Holes, func(hole decode.Hole) bool {
+		if !hole.Outbound || hole.Flow.Transport != wire.TCP || !r.isRetransmitted(hole, tile) {
+			return false
+		}
+		tap.ContextFlows = addFlow(tap.ContextFlows, hole.Flow)
+		return true
+	})
+}
+
+// isRetransmitted reports whether the host sends all bytes of hole, which tile revealed, again before the peer acknowledges them. The search
+// ends with the connection or the coverage, and unless a later segment is outstanding whose retransmission is due.
+func (r *reader) isRetransmitted(hole decode.Hole, tile timeline.Tile) bool {
+	parts, last := []decode.Hole{hole}, tile+1
+	for next := tile; next <= min(last, tile+r.decoder.CountPauseTiles()); next++ {
+		if next > tile+1 && (r.awaitTile(next, tile.Range()) || r.isUncovered(next)) {
+			break
+		}
+		connection := r.readPackets(next).FindConnection(hole.Flow)
+		for direction, segment := range connection.IterateSegments() {
+			if segment.Flags&packet.RST != 0 || direction == flow.Inbound && segment.Acknowledges(parts[0].Start+1) {
+				return false
+			}
+			if direction == flow.Outbound && segment.Length > 0 {
+				if parts = decode.SubtractSegments(parts, []flow.Segment{*segment}); len(parts) == 0 {
+					return true
+				}
+			}
+			if direction == flow.Outbound && segment.Time >= hole.Span.End-1 && segment.HasContent() {
+				last = max(last, timeline.TileAt(segment.Time+max(flow.MaxFirstTimeout, 2*(segment.Time-hole.Span.End))))
+			}
+		}
+	}
+	return false
 }

@@ -91,7 +91,7 @@ const (
 	runResumed      // it sends a captured message promptly after the reply
 	runIgnoredReply // it sends its own reply, or an unmodeled message, before the reply
 	runOwesNothing  // its trigger is no call, so no captured message need follow a timeout
-	runUnknown      // the caller has no tap, or no rule explains its call
+	runUnknown      // the caller has no tap, no rule explains its call, or no tap has the reply of its run
 )
 
 func selectFact(fact facts, holds bool) facts {
@@ -120,6 +120,9 @@ func (t *Timeouts) collectFacts(call *Call) facts {
 	known |= selectFact(attemptIgnored, known&connectionAttempt != 0 && callee.IsUnproved && callee.Step.Event.Origin == wire.Captured)
 	if step.TimedOut || caller.Status == ledger.Absent {
 		known |= t.getTimeoutFacts(call)
+	}
+	if known&closedEarly != 0 && t.mayExpireBeforeReply(caller) { // the timeout explains the RST without a missed packet
+		known &^= closedEarly
 	}
 	if known&replySent == 0 || known&replyMayBeShifted != 0 {
 		known |= t.getOptionalReplyFacts(call)
@@ -200,7 +203,11 @@ func (t *Timeouts) getReplyFacts(view *View) facts {
 		return sent != nil && sent.Outbound && sent.Time > call.Time && sent.Time < reply.Time &&
 			(step.Rule == infer.UnmodeledRule || step.Kind == wire.KindReply && step.Parent == 0)
 	}
-	return known | selectFact(runUnknown, view.Step.Rule == infer.UnmodeledRule) |
+	isLaterSend := func(step infer.Step) bool {
+		return step.Event != nil && step.Event.Outbound && step.Event.Origin != wire.Lost && step.Event.Time > call.Time
+	}
+	lacksReaction := hasCallTrigger(view.Run) && !slices.ContainsFunc(view.Run.Steps, isLaterSend)
+	return known | selectFact(runUnknown, view.Step.Rule == infer.UnmodeledRule || lacksReaction) |
 		selectFact(runResumed, slices.ContainsFunc(view.Run.Steps, isResumption)) |
 		selectFact(runIgnoredReply, slices.ContainsFunc(view.Run.Steps, ignoresReply))
 }

@@ -134,6 +134,16 @@ func (t *Timeouts) hasRepliedInTime(caller *View) bool {
 	return own != nil && own.Outbound && own.Time > caller.Step.Event.Time && own.Time-caller.Step.Event.Time < limit-limit/ledger.EarlyTimerDivisor
 }
 
+// mayExpireBeforeReply reports whether the call of caller was queued, as for a handshake, and its discarded reply follows the timeout
+// from the start of that wait.
+func (t *Timeouts) mayExpireBeforeReply(caller *View) bool {
+	if caller.Reply == nil || !caller.Reply.IsDiscarded || caller.Step.Event.MaxQueueDelay == 0 {
+		return false
+	}
+	limit := t.getTimeout(caller.Step.From, caller.Step.Type).usual
+	return limit > 0 && caller.Reply.Time-caller.Step.Event.GetEarliestWriteTime() > limit
+}
+
 // findExpiryAtBodyEnd returns the earliest time at which the call of caller can time out, and whether the close within the body of
 // caller.Reply coincides with that timeout. The wire.Event.BodyDelay of such a body includes flow.MaxProcessReaction.
 func (t *Timeouts) findExpiryAtBodyEnd(caller *View) (expiry int64, isAtTimeout bool) {

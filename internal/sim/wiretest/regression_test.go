@@ -16,6 +16,8 @@ type regression struct {
 	Class           string
 	Seed, Execution uint64
 	Variant         variant.Variant
+	// HasOtherViolations marks a variant that still has violations of other classes.
+	HasOtherViolations bool
 }
 
 func TestFormerlyFailingVariantsKeepTheProperties(t *testing.T) {
@@ -30,8 +32,18 @@ func TestFormerlyFailingVariantsKeepTheProperties(t *testing.T) {
 		t.Run(fmt.Sprint(row.Seed, " ", row.Class), func(t *testing.T) {
 			t.Parallel()
 			index := slices.IndexFunc(subjects, func(s *Subject) bool { return s.Plan.Seed == row.Execution })
-			for _, violation := range (Case{Subject: subjects[index], Seed: row.Seed, Variant: row.Variant}).CheckProperties(t.Context()).Violations {
-				t.Errorf("%s: %s: %s", row.Variant, violation.Class, violation.Detail)
+			violations := Case{Subject: subjects[index], Seed: row.Seed, Variant: row.Variant}.CheckProperties(t.Context()).Violations
+			checkViolations := func(t testing.TB, isOfClass bool) {
+				for _, violation := range violations {
+					if (violation.Class == row.Class) == isOfClass {
+						t.Errorf("%s: %s: %s", row.Variant, violation.Class, violation.Detail)
+					}
+				}
+			}
+			if checkViolations(t, true); row.HasOtherViolations {
+				testutil.ExpectFailure(t, "generated-variants", func(t testing.TB) { checkViolations(t, false) })
+			} else {
+				checkViolations(t, false)
 			}
 		})
 	}

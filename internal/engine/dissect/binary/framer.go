@@ -96,7 +96,7 @@ func (f *framer) consumeMessage() bool {
 		return false
 	}
 	f.position, f.isFramed = extent.End, true
-	isCut := extent.End > stream.GetEnd() && f.isCut(extent)
+	isCut := extent.End > stream.GetEnd() && f.isCut(extent) || f.tracksCalls && f.isCutByReset(extent)
 	if isCurrent := f.session.Span.Contains(segment.Time); isCurrent {
 		f.usesOtherTiles = f.usesOtherTiles || extent.End > stream.Current.End || !f.isDescribed(header)
 		f.session.LacksMessageEnd = f.session.LacksMessageEnd || extent.End > stream.FindHole(max(start, stream.Current.End-1))
@@ -148,8 +148,11 @@ func (f *framer) trackCall(header dissect.FixedHeader, start int, isCut bool) {
 }
 
 // isCut reports whether the end of message, which the stream lacks, was never sent: one side has closed the connection
-// within it, or its sender has hung there.
+// within it, or its sender has hung there. So does an end that the network has lost before the host reset the connection.
 func (f *framer) isCut(message dissect.Extent) bool {
+	if f.direction == flow.Inbound && f.session.IsResetBefore(f.direction, f.stream.FindHole(message.Start)+1) {
+		return true
+	}
 	if sender := f.session.GetSender(f.direction); sender.Close != nil {
 		return sender.Sent < message.End
 	}
@@ -157,6 +160,13 @@ func (f *framer) isCut(message dissect.Extent) bool {
 		return f.session.HoldsAllSent(f.direction)
 	}
 	return f.session.HasStalled(f.direction, f.session.MaxPause)
+}
+
+// isCutByReset reports whether the host awaits a retransmission within message, which its sender has ruled out by an RST.
+func (f *framer) isCutByReset(message dissect.Extent) bool {
+	sender := f.session.GetSender(f.direction)
+	return f.direction == flow.Inbound && sender.Reset != nil && message.Start < sender.Acknowledged && sender.Acknowledged < message.End &&
+		f.session.IsInboundStalled()
 }
 
 // getDeadline returns until when later packets can complete a message that starts in the session's Span, or 0.

@@ -175,6 +175,9 @@ func (p *pairing) boundResponse(bounds *forwardBounds, response *message, maxSlo
 	if !response.followsPrevious {
 		bounds.limit = math.MaxInt
 	}
+	if p.isFirstRequestMissed() && response.Start == p.responses.start {
+		bounds.limit = 0
+	}
 	for ; bounds.acknowledging < len(p.slots)-1; bounds.acknowledging++ { // the last slot is a range
 		if index := p.slots[bounds.acknowledging].request; index != noRequest && p.requests.messages[index].received >= response.Start {
 			bounds.limit = min(bounds.limit, bounds.acknowledging)
@@ -186,6 +189,13 @@ func (p *pairing) boundResponse(bounds *forwardBounds, response *message, maxSlo
 			bounds.limit++
 		}
 	}
+}
+
+// isFirstRequestMissed reports whether the tap has the SYN, and lacks the bytes that follow it. slots[0] then holds a request.
+func (p *pairing) isFirstRequestMissed() bool {
+	requests := &p.requests
+	return requests.isOpened && requests.start != dissect.MinPosition && len(requests.messages) > 0 &&
+		requests.messages[0].Start > requests.start+len("\r\n") && requests.stream.FindHole(requests.start) == requests.start
 }
 
 // classifyLastResponse marks a last response that the server sent while no request was open, as when it times out an idle
