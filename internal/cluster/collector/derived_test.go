@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/cluster/store"
@@ -97,5 +98,30 @@ func TestDamagedDerivedRecordsAreAbsentAndComeBack(t *testing.T) {
 		f.wipeDisks(2)
 		f.Restart(2)
 		f.waitForRecordCount(0, tileCount, 3*tileCount) // repair copies them with the segments
+	})
+}
+
+// No segment is stored, so repair never copies the records to the collector that has returned.
+func TestRecordsOfAnOutageAreFoundBeforeRepair(t *testing.T) {
+	collectortest.RunVirtual(t, func(t *testing.T) {
+		const hostCount, stoppedIndex = 40, 4
+		f := startFixture(t, 5, collectortest.Options{})
+		f.Stop(stoppedIndex)
+		time.Sleep(10 * time.Second)
+		for host := range hostCount {
+			f.Nodes[0].Derived().Put(fmt.Sprint("host-", host), makeRange(0, 1), testVariant, makeRecordData(host))
+		}
+		time.Sleep(2 * time.Second)
+		f.Restart(stoppedIndex)
+		f.WaitUntilReady()
+		time.Sleep(10 * time.Second)
+		for index, node := range f.Nodes {
+			for host := range hostCount {
+				data, _ := node.Derived().Fetch(t.Context(), fmt.Sprint("host-", host), makeRange(0, 1), testVariant)
+				if !bytes.Equal(data, makeRecordData(host)) {
+					t.Errorf("collector %d fetches %q as the record of host %d", index, data, host)
+				}
+			}
+		}
 	})
 }

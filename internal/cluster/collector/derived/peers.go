@@ -22,6 +22,9 @@ const (
 	// fetchTimeout is about what it takes to recompute a record.
 	fetchTimeout = 250 * time.Millisecond
 	sendTimeout  = 10 * time.Second
+	// askedHolderCount is the number of holders that must lack a record before it counts as absent. A holder that was
+	// down lacks the records of that time until repair copies them, and the first two are in different zones.
+	askedHolderCount = 2
 	// maxCallBytes is the size at which the records of one call end. It keeps them from delaying the calls of queries.
 	maxCallBytes = 256 << 10
 	// maxBatchesInFlight bounds the memory of the records that a slow holder has not taken yet.
@@ -54,7 +57,7 @@ func decodeRecords(data []byte) ([]store.Record, error) {
 	return records, nil
 }
 
-// Fetch is Get, but also asks one other holder of the segments, or the archive. If this collector is a holder, it keeps the record.
+// Fetch is Get, but also asks other holders of the segments, or the archive. If this collector is a holder, it keeps the record.
 func (s *Store) Fetch(ctx context.Context, host string, span timeline.Range, variant uint64) (data []byte, found bool) {
 	key := makeKey(host, span, variant)
 	if data, found = s.getRecord(key); found || span.Start < 0 {
@@ -72,22 +75,25 @@ func (s *Store) Fetch(ctx context.Context, host string, span timeline.Range, var
 	return data, found
 }
 
-// fetchRecord returns the record from the first of holders that responds.
+// fetchRecord returns the record from the first of holders that has it.
 func (s *Store) fetchRecord(ctx context.Context, holders []api.Member, key store.Key) (data []byte, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	sendRequest := func(holder api.Member) ([]store.Record, error) {
 		return s.reads.Call(ctx, holder, []store.Record{newRecord(key, nil)})
 	}
+	absentCount := 0
 	for result := range hedge.RunAdaptive(ctx, s.hedgePolicy, holders, time.Now(), sendRequest) {
 		if result.Err != nil {
 			continue
 		}
-		if len(result.Value) == 0 {
+		if len(result.Value) > 0 {
+			s.fetchedRecords.Inc()
+			return result.Value[0].Data, true
+		}
+		if absentCount++; absentCount == askedHolderCount {
 			break
 		}
-		s.fetchedRecords.Inc()
-		return result.Value[0].Data, true
 	}
 	return nil, false
 }
