@@ -9,7 +9,7 @@ Each was seen once, or only read in the code, by an independent tester (a model)
 - Under overload, a `partial` result stated `host_unreachable` at 0.984 for an interrupted link, before unindexed time stopped counting as silence.
 - Seed 104008 of the random application has three false incidents at 0.9 or more.
 - `FindUnansweredWrite` may open a false block where a round trip exceeds 250 ms.
-- The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident. A PostgreSQL CancelRequest reads as `aborted`. A hidden call's status 500 is ignored if its spans lack an error tag.
+- The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident. A PostgreSQL CancelRequest reads as `aborted`.
 
 **Other**
 - The gap before a new spool's takeover later reads `expired`. By reading, that is bug-lost-spool-never-expires.md: the previous spool may have had packets there.

@@ -65,6 +65,7 @@ func (l *loader) convertSpans() (*spanConverter, error) {
 		}
 		types.normalizeGRPCSpan(s)
 	}
+	markExpiredSpans(l.spans)
 	for _, root := range linkSpans(l.spans, &l.warnings) {
 		if err := c.convertTree(root, spanContext{}); err != nil {
 			return nil, err

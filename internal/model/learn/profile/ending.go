@@ -40,13 +40,19 @@ func (s *span) namesReply() bool {
 	return s.attributes[replyKey] != "" || status != "" && status != "0"
 }
 
+// hasServerErrorStatus reports whether the spans have an HTTP status of 500 or more. Some libraries mark no error for that.
+func (e exchange) hasServerErrorStatus() bool {
+	status, err := strconv.Atoi(e.findAttribute(httpStatusKeys...))
+	return err == nil && status >= http.StatusInternalServerError
+}
+
 // findAbandonReason returns the reason that the error of a client span states.
 func (s *span) findAbandonReason() AbandonReason {
 	text, code := addressText.ReplaceAllString(s.errorText, " ")+" "+s.attributes["error.type"], s.findGRPCStatus()
 	switch {
 	case code != grpcDeadlineExceeded && connectTimeoutText.MatchString(text):
 		return Aborted
-	case code == grpcDeadlineExceeded || timeoutText.MatchString(text):
+	case code == grpcDeadlineExceeded || s.isExpired || timeoutText.MatchString(text):
 		return TimedOut
 	case code == grpcUnavailable || abortText.MatchString(text):
 		return Aborted

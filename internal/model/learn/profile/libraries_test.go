@@ -263,3 +263,44 @@ func TestExactSpansKeepTheirTimesBesideATruncatingService(t *testing.T) {
 		t.Errorf("the messages are %q, expected calls that are 50 µs apart", formatLastTrace(result))
 	}
 }
+
+func TestClosedCallsOfEqualDurationHaveTimedOut(t *testing.T) {
+	const hangUp = "socket~hang~up"
+	for name, test := range map[string]struct {
+		errorText string
+		durations []int // in microseconds; answered calls take 2,000
+		expected  string
+	}{
+		"a timer destroys the requests":        {hangUp, []int{50_300, 51_000, 54_000, 50_100}, "timeout"},
+		"the server dies at random times":      {hangUp, []int{9000, 23_000, 50_000, 81_000}, "aborted"},
+		"the server dies within its usual run": {hangUp, []int{1900, 1950, 2000, 2050}, "aborted"},
+		"too few":                              {hangUp, []int{50_300, 51_000}, "aborted"},
+		"connection attempts expire":           {"connect~ETIMEDOUT", []int{50_300, 51_000, 54_000, 50_100}, "aborted"},
+	} {
+		var traces []string
+		for index, duration := range append(slices.Repeat([]int{2000}, 20), test.durations...) {
+			outcome := "http.status_code=200"
+			if index >= 20 {
+				outcome = "error=" + test.errorText
+			}
+			traces = append(traces, formatZipkinSpans(index+1, gatewaySpan,
+				fmt.Sprint("2 1 gateway client get 100 ", 100+duration, " http.method=GET http.path=/trains peer.ipv4=10.0.0.1 peer.port=9001 ", outcome)))
+		}
+		roots := slices.DeleteFunc(loadLibrarySpans(t, traces...).Messages, func(message *Message) bool { return message.Parent != nil })
+		for _, root := range roots[20:] {
+			if actual := formatCalls(root); actual != "Trains.GetTrain="+test.expected {
+				t.Errorf("%s: the call is %q, expected %s", name, actual, test.expected)
+			}
+		}
+	}
+}
+
+func TestHiddenCallFailsByItsStatusWithoutAnErrorTag(t *testing.T) {
+	for status, expected := range map[string]bool{"200": false, "404": false, "500": true, "503": true} {
+		attributes := " http.method=GET http.path=/undescribed http.status_code=" + status
+		result := loadLibrarySpans(t, formatZipkinSpans(1, gatewaySpan, "2 1 gateway client lookup 100 900"+attributes, "3 2 trains server lookup 200 800"+attributes))
+		if reply := result.Messages[0].Children[0].Reply; reply.Failure != expected {
+			t.Errorf("with the status %s, the reply %q has Failure %v, expected %v", status, reply.Type, reply.Failure, expected)
+		}
+	}
+}

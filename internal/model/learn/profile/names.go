@@ -200,7 +200,7 @@ func (r *typeResolver) findReplyType(e exchange, call string) (*wire.Type, map[s
 	}
 	name := e.findAttribute(replyKey)
 	// By the OpenTelemetry conventions only the client span marks a refusal, such as HTTP 4xx, as an error.
-	isFailed := e.listSpans()[0].failed || e.sender != nil && e.sender.failed && !e.isAbandoned()
+	isFailed := e.listSpans()[0].failed || e.sender != nil && e.sender.failed && !e.isAbandoned() || e.hasServerErrorStatus()
 	statusReply, hasStatus := r.matchHTTPStatus(e, call)
 	described := cmp.Or(r.described[name], r.described[statusReply])
 	if described == nil && r.isGRPCCall[call] {

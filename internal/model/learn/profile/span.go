@@ -40,6 +40,7 @@ type span struct {
 	reportedStart       int64 // start before refineStarts
 	hasCoarseStart      bool  // its SDK truncates starts to coarseResolution
 	failed              bool
+	isExpired           bool   // its error names a closed connection, but its duration shows a timeout
 	isSampled           bool   // a sampler has dropped other traces of its kind
 	errorText           string // the status description and the exceptions
 	process, attributes map[string]string
