@@ -70,3 +70,15 @@ func TestStalledCallerHasNoConfidentCallToALocalInstance(t *testing.T) {
 		t.Errorf("%v of the confident steps are wrong, expected at most 0.5%% of at least 1,000", wrong)
 	}
 }
+
+// Each hidden callee once had a confident failure reply, although its caller had timed out first.
+func TestFailureWithinAnEnclosingTimeoutIsNotConfident(t *testing.T) {
+	t.Parallel()
+	site := workloadtest.Simulate(t, scenario.Options{
+		Application: "random", Scenario: "hidden-hang", Seed: 110005, HostCount: 12, HostRate: 500, QueryCount: 40, SpansOnly: true,
+	})
+	wrong := site.ScoreQueries(t, site.NewEngine(t, site.Captures, query.Options{}), workload.QueriesFile).Metrics[score.ConfidentStepsWrong]
+	if wrong.Share() > 0.005 || wrong.Total < 1000 {
+		t.Errorf("%v of the confident steps are wrong, expected at most 0.5%% of at least 1,000", wrong)
+	}
+}

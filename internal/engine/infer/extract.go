@@ -227,6 +227,7 @@ func (p *problem) extractPartialRun(run int) partialRun {
 	}
 	if p.isCut[run] {
 		estimate.boundByAnchors(p.moves)
+		estimate.boundByUndecidedFanouts(p.moves)
 	}
 	estimate.boundByRemoteInstances(p.moves)
 	if hasFailure {

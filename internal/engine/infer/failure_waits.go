@@ -2,7 +2,6 @@ package infer
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"kilntrace/internal/engine/infer/delay"
@@ -21,10 +20,8 @@ const (
 	maxFailureModes = 2
 	// maxDelayToSpread is the greatest ratio of the median of some hidden steps to their interquartile range.
 	maxDelayToSpread = 6
-	// spreadErrorScore is the standard error of the logarithm of an interquartile range, times the root of its sample count.
-	spreadErrorScore = 17 * logspace.Bit / 10
 	// enclosingTimeoutScore is the log odds that a hidden call times out before a stuck call under it does.
-	enclosingTimeoutScore = -4 * logspace.Bit
+	enclosingTimeoutScore = -3 * logspace.Bit
 )
 
 // waitFit is the common wait from the calls of site to some failures.
@@ -32,8 +29,7 @@ type waitFit struct {
 	site    *callSite
 	timeout delay.Ticks
 	// score is the log likelihood of the waits, relative to unrelated times.
-	// standardError is that of score, since the spread of the waits is estimated from the same samples.
-	score, standardError logspace.Score
+	score logspace.Score
 	// unmatched holds the failures that no call precedes by timeout.
 	unmatched   []*wire.Event
 	isEnclosing bool // the site is a hidden call around a stuck one
@@ -163,7 +159,7 @@ func (t *timeoutSearch) fitSites(sites []*callSite, failures []*wire.Event) (fit
 		}
 		if fit := t.fitWait(site, calls, failures); fit.timeout > 0 {
 			if fit.isEnclosing = isEnclosing; isEnclosing && len(site.stuckRanges) == 0 {
-				fit.score += enclosingTimeoutScore - fit.standardError
+				fit.score += enclosingTimeoutScore
 			}
 			fits = append(fits, fit)
 		}
@@ -235,11 +231,22 @@ func (t *timeoutSearch) fitWait(site *callSite, calls []openCall, failures []*wi
 	if len(starts) < max(minTimeoutSamples, count/2) { // a burst of failures follows any call by one wait
 		return waitFit{}
 	}
-	slices.Sort(errors)
 	slices.Sort(hiddenDelays)
 	// A wait that varies far less than the hidden steps before the call has not started with that call.
-	spread := max(errors[count*3/4]-errors[count/4], hiddenDelays[count/2]/maxDelayToSpread) + reactionDelay/4
+	spread := max(estimateSpread(errors), hiddenDelays[count/2]/maxDelayToSpread) + reactionDelay/4
 	fit.site, fit.timeout, fit.score = site, timeout, logspace.Score(count)*logspace.Log(float64(maxNeighborRadius)/float64(spread))
-	fit.standardError = logspace.Score(float64(spreadErrorScore) * math.Sqrt(float64(count)))
 	return fit
+}
+
+// estimateSpread returns about the interquartile range of at least two values, from the median of their pairwise distances. The quartiles
+// themselves need over twice the samples for the same error.
+func estimateSpread(values []int64) int64 {
+	var distances []int64
+	for index, value := range values {
+		for _, other := range values[:index] {
+			distances = append(distances, max(value-other, other-value))
+		}
+	}
+	slices.Sort(distances)
+	return distances[len(distances)/2] * 7 / 5
 }

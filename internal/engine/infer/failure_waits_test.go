@@ -100,3 +100,67 @@ func TestChainsOfUnsentCallsAreSearchedOnce(t *testing.T) {
 		t.Errorf("the failure event has the run %q, expected its request", h.formatRun(run))
 	}
 }
+
+// newAlarmHost returns a host whose front makes the call at callIndex of newTestModel after each request, which is an event. adjust completes its rules.
+func newAlarmHost(t *testing.T, callIndex int, adjust func(m *model.Model, alarm model.Step)) *cachingHost {
+	return newMinedHost(t, func(m *model.Model) {
+		m.Types[request].Kind, m.Types[gossip].Failure = wire.KindEvent, true
+		m.Rules[0].Steps = m.Rules[0].Steps[callIndex : callIndex+1]
+		m.Rules[0].Steps[0].Cases = nil
+		adjust(m, model.Step{Operation: model.Send, Name: "Alarm", Message: "Gossip", To: "Point"})
+	})
+}
+
+// expectTimeoutBeforeEachAlarm adds requests for 3 s, each with an alarm after wait, in microseconds. The point never replies.
+func (h *cachingHost) expectTimeoutBeforeEachAlarm(t *testing.T, callType wire.TypeIndex, wait int64) {
+	t.Helper()
+	var runs [][2]*wire.Event
+	for start, random := int64(0), rand.New(rand.NewPCG(1, 1)); start < 3_000_000; start += 50_000 + random.Int64N(40_000) {
+		runs = append(runs, [2]*wire.Event{h.addEvent(start, request, nil, 7), h.addEvent(start+wait, gossip, nil)})
+		if callType == movePoint {
+			h.addEvent(start+200, movePoint, nil, 7)
+		}
+	}
+	for index, events := range runs[10:] {
+		if run, origin := h.findOrigin(t, events[1]); origin.Type != callType || !origin.TimedOut || !run.containsEvent(events[0]) {
+			t.Fatalf("alarm %d has the run %q, expected its own request and the timeout of type %d", index, h.formatRun(run), callType)
+		}
+	}
+}
+
+// Only the rule of another handler has the alarm, as the learner assumes it for each handler of a call.
+func TestAlarmFollowsTheTimeoutOfAHandlerWhoseRuleLacksIt(t *testing.T) {
+	t.Parallel()
+	newAlarmHost(t, 1, func(m *model.Model, alarm model.Step) {
+		m.Rules = append(m.Rules, model.Rule{Class: "Front", Trigger: "Check", Mined: true, Steps: []model.Step{alarm, m.Rules[1].Steps[0].Branches[0][0]}})
+	}).expectTimeoutBeforeEachAlarm(t, movePoint, 170_400)
+}
+
+// The hidden lock hangs. The rule has an alarm after its refusal, which the profile lacks. Its delay is then assumed to be
+// like any other of the model, and the point is slow.
+func TestOverdueAlarmsShowAHungHiddenCallee(t *testing.T) {
+	t.Parallel()
+	newAlarmHost(t, 0, func(m *model.Model, alarm model.Step) {
+		m.Rules[0].Steps[0].Cases = []model.Case{{When: "Blocked", Steps: []model.Step{alarm}}}
+		m.Rules[1].Steps[0].Decisions = []model.Decision{{Counts: []int{980, 20}}}
+		slow := model.Step{Operation: model.Reply, Name: "Moved", Message: "Moved", Delay: programtest.NewHistogram(30 * time.Millisecond)}
+		m.Rules = append(m.Rules, model.Rule{Class: "Point", Trigger: "Move", Steps: []model.Step{slow}})
+	}).expectTimeoutBeforeEachAlarm(t, check, 40_400)
+}
+
+func TestSpreadOfNineWaitsIsRarelyHalved(t *testing.T) {
+	const interquartileRange = 1349 // of a normal distribution with the deviation 1,000
+	random, halvedCount := rand.New(rand.NewPCG(1, 1)), 0
+	for range 1000 {
+		waits := make([]int64, 9)
+		for index := range waits {
+			waits[index] = int64(1000 * random.NormFloat64())
+		}
+		if 2*estimateSpread(waits) < interquartileRange {
+			halvedCount++
+		}
+	}
+	if t.Log(halvedCount); halvedCount > 30 {
+		t.Errorf("%d of 1,000 estimates are below half the true range, expected at most 30", halvedCount)
+	}
+}

@@ -338,6 +338,10 @@ func (a *assembly) setOriginConfidences(run *Run, moves []move) error {
 			// Only the failures that it explains show a hidden origin, so it is no more certain than they make it.
 			step.Confidence = min(step.Confidence, step.CauseConfidence)
 			run.Confidence = min(run.Confidence, step.Confidence)
+		} else if step.Event == nil && step.Failure && r.mayBeEnclosed(r.findOrigin(index)) {
+			// If the enclosing call has expired instead, this failure was never sent.
+			step.Confidence = min(step.Confidence, enclosedTimeoutConfidence)
+			run.Confidence = min(run.Confidence, step.Confidence)
 		}
 		if step.CauseConfidence >= maxConfidenceWithAlternatives {
 			continue

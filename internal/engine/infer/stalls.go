@@ -129,7 +129,7 @@ func (e *stallEvidence) hasBetterCandidate(component int, counts []float64) bool
 }
 
 // listStallSuspects returns the runs that are implausible, that have a hidden timeout or an unsent call without a blocked flow, or whose
-// failure has a code that its supposed origin does not send.
+// failure is overdue or has a code that its supposed origin does not send.
 // A blocked flow explains the timeouts of a run that has written to it.
 func (p *problem) listStallSuspects() (suspects []int) {
 	for run := range p.roots {
@@ -138,12 +138,20 @@ func (p *problem) listStallSuspects() (suspects []int) {
 		isBlocked := len(p.window.Blocks) > 0 && hasUnsent
 		if hasUnsent && !isBlocked || slices.ContainsFunc(path, func(edge int32) bool {
 			label := p.labels[run][edge]
-			return label != nil && (p.isImplausibleStep(label) || label.HasUnusualCode || !isBlocked && label.Action == lattice.Expire && label.Instruction.Timeout > 0)
+			return label != nil && (p.isImplausibleStep(label) || label.HasUnusualCode || p.isOverdueFailure(run, label) ||
+				!isBlocked && label.Action == lattice.Expire && label.Instruction.Timeout > 0)
 		}) {
 			suspects = append(suspects, run)
 		}
 	}
 	return suspects
+}
+
+// isOverdueFailure reports whether label is a captured failure that follows the previous packet of run far later than its handler usually
+// sends one. The delay of a failure that the profile hardly has is too uncertain to make that implausible.
+func (p *problem) isOverdueFailure(run int, label *lattice.Label) bool {
+	return label.Event != assign.None && label.Instruction != nil && label.Instruction.Failure && label.Timing.IsExact() && label.Timing.IsSingle() &&
+		p.roots[run].Programs[0].IsSilenceOverdue(label.Timing.Delay())
 }
 
 // countLeafStalls returns, by component, how many received calls of leaf handlers are overdue.

@@ -68,7 +68,7 @@ func (p *problem) hasTimeoutSymptom(hasStalls bool) bool {
 		}
 		entry := &p.assignment.Events[index]
 		isOverdue := func(sender program.Sender) bool { return sender.Timeout == 0 && sender.IsOverdue(end-call.Time) }
-		if call.IsFailure && (p.isUnexplained(index) || mayReport && entry.Owner == assign.None && (entry.Unexplained < 0 || call.Stream < 0) || len(p.window.Blocks) > 0) {
+		if call.IsFailure && (p.isUnexplained(index) || hasStalls || mayReport && entry.Owner == assign.None && (entry.Unexplained < 0 || call.Stream < 0) || len(p.window.Blocks) > 0) {
 			reportCount++
 		} else if call.Kind == wire.KindCall && call.Stream >= 0 && slices.ContainsFunc(p.window.Host.Senders[call.Stream], isOverdue) && !p.isAwaited(index) {
 			overdueCount++

@@ -48,18 +48,44 @@ func (e *estimate) boundByRemoteInstances(moves []move) {
 		if mayHaveStalled = mayHaveStalled || next.program != nil && next.program.StallScore.IsPossible(); !mayHaveStalled || !next.hasRemoteAlternative() {
 			continue
 		}
-		end := index + 1
-		for end < len(moves) && moves[end].depth > next.depth {
-			end++
-		}
-		if slices.ContainsFunc(moves[index:end], func(inner move) bool { return inner.event != nil }) {
-			continue // a message of the receiver shows it
-		}
-		for position := index; position < end; position++ {
-			moves[position].confidence = min(moves[position].confidence, hiddenTwinConfidence)
-		}
-		e.path = min(e.path, hiddenTwinConfidence)
+		e.boundSilentReceiver(moves, index, hiddenTwinConfidence)
 	}
+}
+
+// boundByUndecidedFanouts lowers the confidence of each hidden message of a fanout among moves, which are those of a cut lattice, if its rule
+// can also send to a single peer. The beam drops that less probable path first.
+func (e *estimate) boundByUndecidedFanouts(moves []move) {
+	for index := range moves {
+		next := &moves[index]
+		if next.action != lattice.Transmit || next.event != nil || !next.instruction.FanoutAll || !next.instruction.IsMined || next.isUnsent() ||
+			!slices.ContainsFunc(next.program.Messages, func(other *program.Instruction) bool { return other.Type == next.instruction.Type && !other.FanoutAll }) {
+			continue
+		}
+		capturedCount := 0
+		for _, other := range moves {
+			if other.instruction == next.instruction && other.event != nil {
+				capturedCount++
+			}
+		}
+		if capturedCount < 2 {
+			e.boundSilentReceiver(moves, index, truncatedCompetitorConfidence)
+		}
+	}
+}
+
+// boundSilentReceiver limits the confidence of the hidden message at index of moves, and of the steps of its receiver, unless that sends on the wire.
+func (e *estimate) boundSilentReceiver(moves []move, index int, maxConfidence float32) {
+	end := index + 1
+	for end < len(moves) && moves[end].depth > moves[index].depth {
+		end++
+	}
+	if slices.ContainsFunc(moves[index:end], func(inner move) bool { return inner.event != nil }) {
+		return
+	}
+	for position := index; position < end; position++ {
+		moves[position].confidence = min(moves[position].confidence, maxConfidence)
+	}
+	e.path = min(e.path, maxConfidence)
 }
 
 // hasRemoteAlternative reports whether m is a hidden call or event whose step can also choose a receiver on another host.

@@ -1,12 +1,14 @@
 package infer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -146,4 +148,44 @@ func TestUnsentCallIsACandidateBesideAnEqualHiddenTimeout(t *testing.T) {
 			t.Errorf("%q has the confidence %v, expected the unsent Move as the origin or as an equal candidate", h.formatRun(run), failure.CauseConfidence)
 		}
 	})
+}
+
+// The profile had one point, so each of several parallel steps calls one point or both. Only the calls to the remote one are captured.
+func TestHiddenCallOfAnUndecidedFanoutIsNotConfident(t *testing.T) {
+	source := newTwoPointHost(t).solver.library.Model
+	rule := &source.Rules[0]
+	fork := model.Step{Operation: model.Parallel}
+	for index := range 8 {
+		single := rule.Steps[0]
+		single.Name, single.Cases, single.Count = fmt.Sprint("Move", index), nil, 400
+		single.Delay = programtest.NewHistogram(time.Duration(index+1) * 200 * time.Microsecond)
+		all := single
+		all.FanoutAll = true
+		fork.Branches = append(fork.Branches, []model.Step{{Operation: model.Choice, Branches: [][]model.Step{{single}, {all}}}})
+	}
+	rule.Mined, rule.Count, rule.Steps[0] = true, 400, fork
+	for index := range source.Rules {
+		for step := range model.WalkSteps(source.Rules[index].Steps) {
+			if step.Operation == model.Reply {
+				step.Count = 400
+			}
+		}
+	}
+	solver, err := NewSolver(source)
+	testutil.NoError(t, err)
+	h := &testHost{solver: solver}
+	trigger := h.addEvent(100_000, request, nil, 7)
+	for index := range int64(8) {
+		h.addEvent(105_000+index*100, moved, h.addEvent(100_200+index*200, movePoint, nil, 7))
+	}
+	h.addEvent(105_900, granted, trigger)
+	run := h.findRun(t, trigger)
+	if !slices.ContainsFunc(run.Steps, func(step Step) bool { return step.Event == nil }) {
+		t.Fatalf("the run is %q, expected a hidden Move", h.formatRun(run))
+	}
+	for _, step := range run.Steps {
+		if step.Event == nil && step.Confidence > 0.9 {
+			t.Errorf("the hidden step %s has the confidence %v, expected at most 0.9", step.Rule, step.Confidence)
+		}
+	}
 }

@@ -16,6 +16,11 @@ func (i *Instruction) IsOverdue(wait delay.Ticks) bool {
 // IsOverdue reports whether wait is far longer than h usually takes to reply.
 func (h *Handler) IsOverdue(wait delay.Ticks) bool { return isOverdue(wait, h.Duration) }
 
+// IsSilenceOverdue reports whether wait is far longer than a run of p usually takes to reply, and to send its first wire message.
+func (p *Program) IsSilenceOverdue(wait delay.Ticks) bool {
+	return p.IsOverdue(wait) && !slices.ContainsFunc(p.Summary.StartDelay, func(usual delay.Ticks) bool { return !isOverdue(wait, usual) })
+}
+
 func isOverdue(wait, usual delay.Ticks) bool { return (wait-minTimeout)/overdueFactor > usual }
 
 // EstimateTimeout returns the timeout of the call i, or else a guess: twice the wait at which it is overdue.
@@ -104,8 +109,8 @@ func (t *Targets) canReach(target *Program, visited map[*Program]bool) bool {
 // Awaits reports whether an activation of p can be one of target, or wait for one through hidden calls.
 func (p *Program) Awaits(target *Program) bool { return p.canReach(target, map[*Program]bool{}) }
 
-// ListFailureSenders returns the programs whose rule has failure, a sent message. If none has, it returns those programs of its
-// sender that can add it: the mined ones for an event, and the handlers of calls for a reply.
+// ListFailureSenders returns the programs whose rule has failure, a sent message. For an event it adds the other mined programs of
+// its sender, since one component often reports the timeouts of all its handlers alike. For a reply that no rule has, it returns the handlers of calls.
 func (h *Host) ListFailureSenders(failure *wire.Event) []*Program {
 	var senders, others []*Program
 	for _, sender := range h.Programs {
@@ -118,8 +123,8 @@ func (h *Host) ListFailureSenders(failure *wire.Event) []*Program {
 			others = append(others, sender)
 		}
 	}
-	if len(senders) == 0 {
-		return others
+	if len(senders) == 0 || failure.Kind == wire.KindEvent {
+		return append(senders, others...)
 	}
 	return senders
 }
