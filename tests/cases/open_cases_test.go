@@ -6,9 +6,6 @@ var openCases = []openCase{
 	{bug: "peer-capture", name: "clients-import-accepts-capture-of-sole-peer", isRace: true},
 	{bug: "stopped-agents", name: "round5/known-stopped-agent-taints-other-traces", isRace: true},
 	{bug: "unregistered-agent", name: "core-unregistered-agent-changes-complete-answers", isRace: true},
-	{bug: "centre-repair", name: "round5/storage-repair-leaves-centre-without-copy", isRace: true},
 	{bug: "incident-hosts", name: "engine-serial-worker-is-stalled-incident", isRace: true},
-	{bug: "partial-body", name: "last-rejected-body-is-slow-incident", isRace: true},
-	{bug: "partial-body", name: "last-uncaptured-partial-reader-is-failure", isRace: true},
 	{bug: "10.5", name: "round3/known-06-fresh-queries-refused-under-skew", isRace: true},
 }
