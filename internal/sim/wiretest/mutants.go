@@ -27,7 +27,7 @@ var mutations = map[string]testbed.Mutation{
 	"link-latency-sign":         {engine + "link", `findMedian\(offsets\) \+ applySign`, `findMedian(offsets) - applySign`},
 	"link-ignores-skew":         {engine + "link", `return peerTime \+ findMedian\(offsets\)`, `return peerTime + 0*findMedian(offsets)`},
 	"http-no-pipeline":          {engine + "dissect/http1", `bounds\.limit = response\.slot \+ 1;`, `bounds.limit = response.slot + 2;`},
-	"rasta-accepts-rejected":    {engine + "dissect/rasta", `\(!pdu\.isRejected \|\| `, `(true || `},
+	"rasta-accepts-rejected":    {engine + "dissect/rasta", ` \|\| pdu\.repeat != nil \|\| pdu\.isRejected && hasSenderTap`, ``},
 	"rasta-sends-repeats":       {engine + "dissect/rasta", `pdu\.isData\(\) && !pdu\.isRepeat `, `pdu.isData() `},
 	"ledger-hole-direction":     {engine + "ledger", `hole\.Flow == s\.calleeFlow`, `hole.Flow == s.callerFlow`},
 	"ledger-half-close":         {engine + "ledger", `s\.callerCloseTime = cmp\.Or\(s\.callerCloseTime, signal\.Time\)`, `$0; s.endSearchBy(signal.Time)`},

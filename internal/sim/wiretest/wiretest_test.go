@@ -36,6 +36,19 @@ func TestGeneratedVariantsKeepTheProperties(t *testing.T) {
 	}
 }
 
+// These variants fail with a mutant that the first 72 miss; see journal/restored-checks.md.
+func TestVariantsThatDetectFurtherMutantsKeepTheProperties(t *testing.T) {
+	t.Parallel()
+	subjects := readQuickCorpus(t)
+	for mutant, seeds := range map[string][]uint64{"ledger-hole-direction": {185, 293}, "link-ignores-skew": {257, 261}} {
+		for _, seed := range seeds {
+			if report := RunCampaign(t.Context(), GenerateCases(subjects, Random, seed), 1); report.FailedCount > 0 {
+				t.Errorf("the variant for the mutant %s: %v", mutant, report)
+			}
+		}
+	}
+}
+
 // The corpus holds executions of a larger campaign whose lossless captures get a wrong answer.
 func TestFailingExecutionsKeepTheProperties(t *testing.T) {
 	t.Parallel()
