@@ -95,8 +95,7 @@ func checkCause(t *testing.T, finding Finding, tree *trace.Tree, step *trace.Ste
 	} else if origin == nil {
 		t.Errorf("the %s finding %s is no failure in its trace", finding.Kind, finding.Trace)
 		return
-	} else if origin.Step == nil || finding.Cause.Unresolved ||
-		slices.ContainsFunc(origin.Step.Links, func(link trace.Link) bool { return link.Relation == trace.SharedCall }) {
+	} else if origin.Step == nil || finding.Cause.Unresolved {
 		return
 	}
 	component := origin.Step.From
@@ -111,7 +110,7 @@ func checkCause(t *testing.T, finding Finding, tree *trace.Tree, step *trace.Ste
 
 func TestSearchAgreesWithExplain(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"loss", "refusals", "aborts", "retries", "wrap", "controller-death", "clock-steps"} {
+	for _, name := range []string{"loss", "refusals", "aborts", "retries", "wrap", "controller-death", "clock-steps", "real-program"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, node, service := openWorkload(t, scenario.Options{Scenario: name, HostCount: 6, HostRate: 400, Seed: 3, ProfileMessages: 20_000})

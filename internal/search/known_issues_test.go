@@ -40,13 +40,11 @@ func TestSenderOfLostDatagramRepliesIsNotSlow(t *testing.T) {
 	}
 	result, err := openMinuteOfSite(t, site).ListIncidents(t.Context(), Request{}, nil)
 	testutil.NoError(t, err)
-	testutil.ExpectFailure(t, "incident-hosts", func(t testing.TB) {
-		for _, found := range result.Incidents {
-			if found.Kind == "slow" {
-				t.Errorf("%s is slow, although the timetable sent every reply within 1 ms", found.Host)
-			}
+	for _, found := range result.Incidents {
+		if found.Kind == "slow" {
+			t.Errorf("%s is slow, although the timetable sent every reply within 1 ms", found.Host)
 		}
-	})
+	}
 }
 
 func TestRarelyCalledComponentThatFailsEveryCallIsAnIncident(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
-	"kilntrace/internal/model"
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/journeytest"
 )
@@ -15,13 +14,7 @@ import (
 func TestTraceOfAnUnmodeledCallStatesTheTimeoutOfItsFinding(t *testing.T) {
 	t.Parallel()
 	site := journeytest.NewSite(t, journeytest.BinaryTCP, time.Millisecond, time.Minute)
-	for _, rule := range site.Model.Rules {
-		for step := range model.WalkSteps(rule.Steps) {
-			if step.Message == "GetTrain" {
-				step.Timeout = int64(40 * time.Millisecond)
-			}
-		}
-	}
+	setTimeout(site, "GetTrain", 40*time.Millisecond)
 	inner := site.Connect(time.Second, journeytest.Timetable)
 	inner.Send(10*time.Second, journeytest.Client, journeytest.Message{Type: "GetTrain"}, journeytest.BothTaps)
 	inner.Send(10114*time.Millisecond, journeytest.Server, journeytest.Message{Type: "Ok"}, journeytest.BothTaps)

@@ -159,3 +159,19 @@ func TestHostWhoseDatagramsAreLostIsTheIncident(t *testing.T) {
 		t.Errorf("score is %+v for the incidents %+v of the faults %+v", actual, incidents, faults)
 	}
 }
+
+func TestHealthyHostBesideAFaultIsNoIncident(t *testing.T) {
+	for name, options := range map[string]scenario.Options{
+		"the receiver of the datagrams of a host behind a failed switch": {Scenario: "switch-interruption", HostRate: 300, Seed: 110008},
+		"a relay whose own caller has no timeout":                        {Application: "random", Scenario: "hidden-hang", HostRate: 500, Seed: 104008},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options.HostCount, options.ProfileMessages = 12, 30_000
+			incidents, faults := listIncidents(t, options)
+			if actual, count := scoreIncidents(incidents, faults), len(faults); actual != (score{count, count, count, count, 0}) {
+				t.Errorf("score is %+v for the incidents %+v of the faults %+v", actual, incidents, faults)
+			}
+		})
+	}
+}

@@ -17,6 +17,7 @@ var evidenceTexts = map[index.Sign][2]string{
 	index.Unacknowledged:   {"1 peer retransmits without an acknowledgement", "%d peers retransmit without an acknowledgement"},
 	index.PendingHandshake: {"1 peer gets no answer to its SYNs", "%d peers get no answer to their SYNs"},
 	index.Disconnected:     {"its own flows to 1 peer are blocked", "its own flows to %d peers are blocked"},
+	index.Undelivered:      {"the network loses or delays the calls of 1 peer, or their replies", "the network loses or delays the calls of %d peers, or their replies"},
 }
 
 func (f *fault) listEvidence() (evidence []string) {
@@ -24,7 +25,7 @@ func (f *fault) listEvidence() (evidence []string) {
 		evidence = append(evidence, fmt.Sprintf("its own failure messages are at least %d times as frequent as usual", unusualFactor))
 	}
 	hosts := f.hosts
-	for sign := index.Abort; sign <= index.Disconnected; sign++ {
+	for sign := index.Abort; sign <= index.Undelivered; sign++ {
 		shown := slices.DeleteFunc(slices.Concat(f.symptoms, f.consequences), func(symptom *Symptom) bool {
 			return symptom.Sign != sign || getCategory(sign) != f.category || !slices.Contains(hosts, symptom.HostName)
 		})
@@ -36,6 +37,9 @@ func (f *fault) listEvidence() (evidence []string) {
 	}
 	if slices.ContainsFunc(f.symptoms, func(symptom *Symptom) bool { return symptom.listenerName != "" }) {
 		evidence = append(evidence, "SYNs reach the host and get no answer, as with a full accept queue or a rule of its firewall")
+	}
+	if peer := f.findSolePeer(); peer != "" {
+		evidence = append(evidence, "it still communicates, and only its flows with "+peer+" fail, so the fault can be at that host")
 	}
 	if f.suspendedCallers != nil {
 		evidence = append(evidence, "failures without a call followed at "+strings.Join(slices.Compact(slices.Sorted(slices.Values(f.suspendedCallers))), ", ")+

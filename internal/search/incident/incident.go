@@ -111,6 +111,8 @@ type Symptom struct {
 	isExchanged bool // see attributeToSenders
 	// listenerName is the ComponentName that it had with index.IgnoredHandshake; see attributeIgnoredHandshakes.
 	listenerName string
+	// receiverName is the ComponentName that it had before attributeUndeliveredCalls.
+	receiverName string
 }
 
 // Site is what Group needs besides the symptoms.
@@ -140,6 +142,9 @@ func Group(ctx context.Context, symptoms []*Symptom, site *Site) ([]Incident, er
 	slices.SortFunc(symptoms, compareSymptoms)
 	attributeIgnoredHandshakes(symptoms, site)
 	suspects := listSuspects(symptoms, site)
+	if attributeUndeliveredCalls(suspects) {
+		suspects = listSuspects(symptoms, site)
+	}
 	if attributeToSenders(suspects, site) {
 		suspects = listSuspects(symptoms, site)
 	}
@@ -158,7 +163,7 @@ func Group(ctx context.Context, symptoms []*Symptom, site *Site) ([]Incident, er
 				described.MayFollow = append(described.MayFollow, other.computeID())
 			}
 		}
-		if described.MayFollow != nil || found.mayAwaitUnseenCall() {
+		if described.MayFollow != nil || found.mayAwaitUnseenCall() || found.findSolePeer() != "" {
 			described.Confidence = math.Floor(500*described.Confidence) / 1000
 		}
 		incidents = append(incidents, described)
@@ -208,9 +213,10 @@ func (f *fault) computeID() string {
 func listDistinctSymptoms(symptoms []*Symptom) []*Symptom {
 	isSuspect := map[[2]string]bool{}
 	for _, symptom := range symptoms {
-		isSuspect[[2]string{symptom.HostName, cmp.Or(symptom.listenerName, symptom.ComponentName)}] = true
+		component := cmp.Or(symptom.listenerName, symptom.receiverName, symptom.ComponentName)
+		isSuspect[[2]string{symptom.HostName, component}] = true
 		if symptom.isExchanged {
-			isSuspect[[2]string{symptom.WitnessName}] = true
+			isSuspect[[2]string{symptom.WitnessName, symptom.receiverName}] = true
 		}
 	}
 	delete(isSuspect, [2]string{})

@@ -42,16 +42,19 @@ func (f *fault) listOnsets() []int64 {
 	type blockStart struct {
 		time    int64
 		witness string
+		// followsLoss says that the calls of the same symptom were undelivered until then.
+		followsLoss bool
 	}
 	var starts []blockStart
 	for _, symptom := range f.symptoms {
-		starts = append(starts, blockStart{symptom.Start, symptom.WitnessName}, blockStart{symptom.LastStart, symptom.WitnessName})
+		starts = append(starts, blockStart{symptom.Start, symptom.WitnessName, false},
+			blockStart{symptom.LastStart, symptom.WitnessName, symptom.IsUndelivered})
 	}
 	slices.SortStableFunc(starts, func(a, b blockStart) int { return cmp.Compare(a.time, b.time) })
 	f.onsets = []int64{starts[0].time}
 	for position, tolerance := 1, f.estimateOnsetError(); position < len(starts); position++ {
 		first := starts[position]
-		if first.time-starts[position-1].time <= spanTolerance {
+		if first.followsLoss || first.time-starts[position-1].time <= spanTolerance {
 			continue
 		}
 		other := slices.IndexFunc(starts[position:], func(next blockStart) bool { return next.witness != first.witness || next.time > first.time+tolerance })

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/search/index"
 )
 
@@ -41,8 +42,9 @@ func attributeToSenders(suspects []*suspect, site *Site) bool {
 	return len(exchanged) > 0
 }
 
-// listSenderSymptoms returns those of f, the blocked flows of one sender, whose receivers are healthy toward other hosts. It returns nil
-// unless they are an incident also without the receiver that has most, since one pair of hosts does not show which is faulty.
+// listSenderSymptoms returns those of f, the blocked flows of one sender, whose receivers are healthy toward other hosts. One pair of hosts
+// does not show which is faulty. So it returns nil unless they are an incident also without the receiver that has most, or the symptoms that
+// name the sender are one. In that case a receiver need not show its health, for which f can be too short.
 func (f *fault) listSenderSymptoms(receivers map[string]*suspect) []*Symptom {
 	parts := map[string]*fault{} // by receiver
 	for _, symptom := range f.symptoms {
@@ -51,15 +53,30 @@ func (f *fault) listSenderSymptoms(receivers map[string]*suspect) []*Symptom {
 		}
 		parts[symptom.HostName].addSymptoms(symptom)
 	}
-	maps.DeleteFunc(parts, func(_ string, part *fault) bool {
-		return part.hasOtherWitnesses() || part.isSilent(part.suspect.countSuccesses)
+	isNamed := func(receiver string) bool {
+		own := receivers[f.suspect.host]
+		return own != nil && own.findFaults(slices.DeleteFunc(slices.Clone(own.listSymptomsNear(f.span)), func(symptom *Symptom) bool {
+			return symptom.WitnessName == receiver || !getExtent(symptom).Overlaps(parts[receiver].span)
+		})) != nil
+	}
+	var isSenderNamed bool
+	maps.DeleteFunc(parts, func(receiver string, part *fault) bool {
+		if part.hasOtherWitnesses() {
+			return true
+		}
+		isSilent := part.isSilent(part.suspect.countSuccesses)
+		if (!isSilent || part.getInnerIntervals().IsEmpty() && !part.lacksCapture()) && isNamed(receiver) {
+			isSenderNamed = true
+			return false
+		}
+		return isSilent
 	})
-	if len(parts) < 2 {
+	if len(parts) == 0 {
 		return nil
 	}
 	largest := slices.MaxFunc(slices.Sorted(maps.Keys(parts)), func(a, b string) int { return cmp.Compare(parts[a].requestCount, parts[b].requestCount) })
 	symptoms := slices.DeleteFunc(slices.Clone(f.symptoms), func(symptom *Symptom) bool { return parts[symptom.HostName] == nil })
-	if f.suspect.findFaults(slices.DeleteFunc(slices.Clone(symptoms), func(symptom *Symptom) bool { return symptom.HostName == largest })) == nil {
+	if !isSenderNamed && f.suspect.findFaults(slices.DeleteFunc(slices.Clone(symptoms), func(symptom *Symptom) bool { return symptom.HostName == largest })) == nil {
 		return nil
 	}
 	return symptoms
@@ -67,7 +84,30 @@ func (f *fault) listSenderSymptoms(receivers map[string]*suspect) []*Symptom {
 
 // hasOtherWitnesses reports whether the suspect of f has more than stray symptoms besides those of f, within its span.
 func (f *fault) hasOtherWitnesses() bool {
-	all := f.suspect.symptoms
-	first, end := searchFinding(all, f.span.Start-bucketMargin), searchFinding(all, f.span.End+bucketMargin)
-	return unusualFactor*(countRequests(all[first:end])-f.requestCount) > f.requestCount
+	return unusualFactor*(countRequests(f.suspect.listSymptomsNear(f.span))-f.requestCount) > f.requestCount
+}
+
+// listSymptomsNear returns those of s whose first findings lie within bucketMargin of span.
+func (s *suspect) listSymptomsNear(span timeline.Range) []*Symptom {
+	return s.symptoms[searchFinding(s.symptoms, span.Start-bucketMargin):searchFinding(s.symptoms, span.End+bucketMargin)]
+}
+
+// findSolePeer returns the other end of all but stray blocked flows of f, if the host of f communicates meanwhile. The captures then show a fault
+// between the two, and not which has it. It returns "" if there are several, or if a tap shows the host dropping the packets.
+func (f *fault) findSolePeer() string {
+	if f.category != pathCategory || len(f.hosts) != 1 || f.lacksCapture() || f.isSilent(f.suspect.countSuccesses) {
+		return ""
+	}
+	counts := map[string]int64{}
+	for _, symptom := range f.symptoms {
+		if symptom.Sign != index.Disconnected && symptom.listenerName == "" {
+			counts[symptom.WitnessName] += symptom.RequestCount
+		}
+	}
+	for peer, count := range counts {
+		if unusualFactor*(f.requestCount-count) <= count { // true of at most one
+			return peer
+		}
+	}
+	return ""
 }

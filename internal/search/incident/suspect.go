@@ -267,16 +267,20 @@ func (s *suspect) extendEpisode(episode *fault, symptoms []*Symptom) *fault {
 	return extended
 }
 
-// isSilent reports whether most of the whole intervals of f have no work for which count is positive. It omits the last one, which can
-// hold the replies to a backlog.
-func (f *fault) isSilent(count func(index.Work) int64) bool {
+// getInnerIntervals returns the whole intervals of f in the window. It omits the last one, which can hold the replies to a backlog.
+func (f *fault) getInnerIntervals() timeline.Range {
 	window := f.suspect.site.Window
-	first, end := getInterval(max(f.span.Start, window.Start))+1, getInterval(min(f.span.End-maxPause, window.End))
+	return timeline.Range{Start: getInterval(max(f.span.Start, window.Start)) + 1, End: getInterval(min(f.span.End-maxPause, window.End))}
+}
+
+// isSilent reports whether most of the inner intervals of f have no work for which count is positive.
+func (f *fault) isSilent(count func(index.Work) int64) bool {
+	inner := f.getInnerIntervals()
 	var activeCount int64
-	for _, work := range f.suspect.iterateWork(first, end) {
+	for _, work := range f.suspect.iterateWork(inner.Start, inner.End) {
 		activeCount += min(1, count(work))
 	}
-	return 2*activeCount <= max(0, end-first)
+	return 2*activeCount <= max(0, inner.End-inner.Start)
 }
 
 // hasEnded reports whether a success follows f in the window, and no further symptom after that would continue it.

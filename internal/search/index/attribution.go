@@ -36,6 +36,8 @@ const (
 	// Disconnected: the host's own flows were blocked, to most of its peers.
 	Disconnected
 	signCount
+	// Undelivered: the network lost or delayed the calls of the witness, or their replies. Only the grouping of symptoms gives this sign.
+	Undelivered = signCount
 )
 
 // minOriginOdds is the least odds against a failure of its caller at which a failed call without a packet is evidence against its callee.
@@ -247,6 +249,9 @@ func (b *entryBuilder) attributeCall(finding *Finding, call *wire.Event, lookup 
 	attribution, err := b.attributeStep(run, index)
 	if err != nil {
 		return err
+	}
+	if reply := lookup.Reply; attribution.Sign == NoReply && attribution.CallKey == finding.Key && reply != nil && reply.MayBeUndelivered() {
+		attribution.End = wire.OpenEnd // only the callee's tap has the reply
 	}
 	links := describeRun(run)
 	if !call.Outbound && attribution.Callers != noCallers {

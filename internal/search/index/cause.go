@@ -44,6 +44,9 @@ var noCause = Cause{Type: wire.UnknownType, CallType: wire.UnknownType, Componen
 type Origin struct {
 	Cause
 	IsHidden, IsLost bool
+	// isShared, in an Entry, says that the origin has taken its failure from the shared call of another request. The chain of causes ends
+	// at it, as in a trace, and NextKey leads only to the Attribution.
+	isShared bool
 	// NextKey, in an Entry, is the Record.Key of an origin that the host received. The chain continues at its sender's
 	// tap finding. It is 0 for any other origin.
 	NextKey  uint64
@@ -152,10 +155,11 @@ func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, 
 	return b.followCauses(run, index)
 }
 
-// followCauses returns the origin on the host of the failure at index in run, through a shared call too.
+// followCauses returns the origin on the host of the failure at index in run. Its attribution follows a shared call too.
 func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
 	links, failure := describeRun(run), &run.Steps[index]
 	index = stitch.FindLocalOrigin(run, index)
+	origin := describeOrigin(run, index)
 	if shared := run.Steps[index].SharedCause; shared != nil {
 		other, call, err := b.findRun(shared)
 		if err != nil {
@@ -164,9 +168,10 @@ func (b *entryBuilder) followCauses(run *infer.Run, index int) (Origin, error) {
 		if other != nil {
 			run = other
 			index = stitch.FindLocalOrigin(other, findCallFailure(other, call))
+			next := describeOrigin(run, index)
+			origin.isShared, origin.NextKey, origin.NextTime, origin.NextHost = next.NextKey != 0, next.NextKey, next.NextTime, next.NextHost
 		}
 	}
-	origin := describeOrigin(run, index)
 	if len(failure.AlternativeOrigins) > 0 {
 		index = findCertainFailure(run, failure, findFirstBlockedCall(run, index))
 	}
@@ -262,16 +267,19 @@ func (r *rollup) resolveOrigin(finding *Finding, known tapFindingIndex) Origin {
 		r.requireHistory(origin.NextHost, searched.Start, min(searched.End, origin.NextTime+wire.MaxSkew+1))
 		if sent == nil || length == maxChainLength {
 			r.addHostDependencies(finding, origin.NextHost, searched)
-			origin.IsUnresolved = true
+			origin.IsUnresolved = !origin.isShared
 			break
 		}
 		r.inheritDependencies(finding, sent.Finding)
-		run := origin.Run
-		if origin = sent.Origin; run.Trigger != (messageRef{}) {
-			origin.Run = run
+		previous := origin
+		if origin = sent.Origin; previous.Run.Trigger != (messageRef{}) {
+			origin.Run = previous.Run
+		}
+		if previous.isShared {
+			origin.Cause, origin.IsHidden, origin.IsLost, origin.isShared = previous.Cause, previous.IsHidden, previous.IsLost, true
 		}
 	}
-	origin.NextKey, origin.NextTime, origin.NextHost = 0, 0, 0
+	origin.isShared, origin.NextKey, origin.NextTime, origin.NextHost = false, 0, 0, 0
 	return origin
 }
 

@@ -22,7 +22,7 @@ type CoverageDependency struct {
 
 // Subject is the findings that a CoverageDependency can change.
 type Subject struct {
-	// Group has the cause that the findings have now. An Unanswered call can become a Timeout, and the reverse.
+	// Group has the cause that the findings have now. An Unanswered call can become a Timeout or be aborted, and the reverse.
 	Group
 	IsGeneral bool // every finding, whatever Group
 }
@@ -97,9 +97,14 @@ func (m *matcher) mayMatch(subject Subject) bool {
 	if matches, _ := relaxed.matchGroup(group); matches || group.Kind != Unanswered {
 		return matches
 	}
-	group.Kind = Timeout
-	matches, _ := relaxed.matchGroup(group)
-	return matches
+	for _, group.Kind = range [...]Kind{Unanswered, Timeout} {
+		for _, group.Cause.Outcome = range [...]Outcome{NoTimelyReply, AbortedCall} {
+			if matches, _ := relaxed.matchGroup(group); matches {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // addCoverageDependencies adds to the tally those of the block's coverage dependencies that affect s.Span from outside.

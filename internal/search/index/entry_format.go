@@ -25,6 +25,7 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	data = appendIntegers(data, int64(len(entry.Replies)))
 	for _, replies := range entry.Replies {
 		data = appendIntegers(appendIntegers(data, int64(replies.Peer), int64(replies.Component), convertFlag(replies.Outbound)), replies.Counts[:]...)
+		data = appendIntegers(data, replies.LongestLatency)
 	}
 	data = appendIntegers(data, int64(entry.BusyTiles), int64(len(entry.OpenCalls)))
 	for _, call := range entry.OpenCalls {
@@ -78,7 +79,7 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 	}
 	for range d.readLength() {
 		key := replyFlow{deployment.HostIndex(d.readIndex(limits.hostCount)), deployment.ComponentIndex(d.readIndex(limits.componentCount)), d.ReadSigned() == 1}
-		entry.Replies = append(entry.Replies, ReplyCount{key, d.readSlotCounts()})
+		entry.Replies = append(entry.Replies, ReplyCount{key, d.readSlotCounts(), d.ReadSigned()})
 	}
 	entry.BusyTiles = uint8(d.ReadSigned())
 	for range d.readLength() {

@@ -238,7 +238,7 @@ func appendRow(rows []byte, finding *Finding, start int64) []byte {
 	rows = appendIntegers(appendValues(rows, finding.CallFields), convertFlag(finding.Origin.IsHidden), convertFlag(finding.Origin.IsLost),
 		int64(finding.Origin.NextKey))
 	if finding.Origin.NextKey != 0 {
-		rows = appendIntegers(rows, int64(finding.Origin.NextHost), finding.Origin.NextTime-start)
+		rows = appendIntegers(rows, int64(finding.Origin.NextHost), finding.Origin.NextTime-start, convertFlag(finding.Origin.isShared))
 	}
 	return appendRunLinks(appendAttribution(rows, &finding.Origin.Attribution, start), &finding.Origin.Run, start)
 }
@@ -272,6 +272,7 @@ func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *di
 	if finding.Origin.NextKey != 0 {
 		finding.Origin.NextHost = deployment.HostIndex(d.readIndex(limits.hostCount))
 		finding.Origin.NextTime = start + d.ReadSigned()
+		finding.Origin.isShared = d.ReadSigned() == 1
 	}
 	finding.Origin.Attribution, finding.Origin.Run = d.readAttribution(start, limits), d.readRunLinks(start)
 }

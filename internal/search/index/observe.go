@@ -85,10 +85,11 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 	return b.finishEntry(), nil
 }
 
-// needsVerdict reports whether the call can have failed, in spite of any reply that it is paired with.
+// needsVerdict reports whether the call can have failed, or made another one fail, in spite of any reply that it is paired with.
 func (b *entryBuilder) needsVerdict(captured capturedCall) bool {
 	call, reply := captured.call, captured.reply
-	return reply == nil || reply.MayEndCallInFailure() || isSlowReply(call, reply) || b.rules.timeouts.MayBeLate(call, reply) || b.needsRun(call, reply)
+	return reply == nil || reply.MayEndCallInFailure() || isSlowReply(call, reply) || b.rules.timeouts.MayBeLate(call, reply) || b.needsRun(call, reply) ||
+		b.rules.mayExceedOuterTimeout(call, reply)
 }
 
 // addCapturedCall adds the finding or the wait of a call in span, if it has one.

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"kilntrace/internal/engine/ledger"
@@ -33,8 +34,10 @@ type Rules struct {
 	timeouts        *verdict.Timeouts
 	usualDurations  []int64 // by type; see usualPercentile
 	medianDurations []int64 // by type
-	programs        map[string]*program
-	classCalls      map[string]profiledCalls
+	// outerTimeouts has, by type, the shortest timeout of the calls that can wait for a call of that type, or else math.MaxInt64.
+	outerTimeouts []int64
+	programs      map[string]*program
+	classCalls    map[string]profiledCalls
 	// hasUnansweredTriggers marks the components that also run without a captured reply: for a timer, an event or a hidden call.
 	hasUnansweredTriggers []bool
 }
@@ -60,7 +63,38 @@ func NewRules(m *model.Model) *Rules {
 		rules.expectations = append(rules.expectations, byProgram[component.GetProgram()])
 	}
 	rules.describePrograms()
+	rules.outerTimeouts = computeOuterTimeouts(m)
 	return rules
+}
+
+// computeOuterTimeouts returns Rules.outerTimeouts. The timeout of a call bounds all calls that its handler makes, at any depth.
+func computeOuterTimeouts(m *model.Model) []int64 {
+	outer := slices.Repeat([]int64{math.MaxInt64}, len(m.Types))
+	bounds := slices.Clone(outer) // also by their own timeouts
+	for isChanged := true; isChanged; {
+		isChanged = false
+		for index := range m.Rules {
+			inherited := int64(math.MaxInt64)
+			if trigger, found := m.FindType(m.Rules[index].Trigger); found {
+				inherited = bounds[trigger]
+			}
+			for step := range model.WalkSteps(m.Rules[index].Steps) {
+				if call, found := m.FindType(step.Message); found && step.Operation == model.Call {
+					outer[call] = min(outer[call], inherited)
+					if bound := min(inherited, cmp.Or(step.Timeout, math.MaxInt64)); bound < bounds[call] {
+						bounds[call], isChanged = bound, true
+					}
+				}
+			}
+		}
+	}
+	return outer
+}
+
+// mayExceedOuterTimeout reports whether a received call has taken most of the timeout of a call that can wait for it. The attribution
+// of that call then continues at what this one has waited for.
+func (r *Rules) mayExceedOuterTimeout(call, reply *wire.Event) bool {
+	return !call.Outbound && call.Type != wire.UnknownType && reply.Time-call.Time > r.outerTimeouts[call.Type]/2
 }
 
 func (e *expectation) addStep(rule *model.Rule, step *model.Step) {

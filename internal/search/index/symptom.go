@@ -38,8 +38,10 @@ type Symptom struct {
 	ClockOffset int64
 	// IsLateAtCallee, for NoReply, says that the tap of Host shows a late reply to most of the calls. Their path is then not the reason.
 	IsLateAtCallee bool
-	Example        stitch.Locator // the first finding
-	Values         []FieldCount   // may repeat a value
+	// IsUndelivered, for NoReply, says that the network has lost or delayed most of the calls or their replies, as the tap of Host shows.
+	IsUndelivered bool
+	Example       stitch.Locator // the first finding
+	Values        []FieldCount   // may repeat a value
 
 	requests []countedRequest // only until it is stored
 }
@@ -67,8 +69,8 @@ func (p *PreviousSuspects) ListSuspects() []Replier {
 // countedRequest is the first finding that a request has for one suspect.
 type countedRequest struct {
 	*Finding
-	previous       PreviousSuspects // see Symptom.Previous
-	isLateAtCallee bool
+	previous                      PreviousSuspects // see Symptom.Previous
+	isLateAtCallee, isUndelivered bool
 }
 
 // FieldValue is a value of the fields with one name, as a trace shows it.
@@ -136,7 +138,7 @@ func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (reques
 		}
 		isNew, previous := counter.countRequest(&origin.Run, origin.Attribution.Suspect)
 		if isNew && origin.Run.FirstFailure >= start-wire.MaxSkew { // known has no earlier finding
-			requests = append(requests, countedRequest{finding, previous, waits.isLateAtCallee(origin.Attribution)})
+			requests = append(requests, countedRequest{finding, previous, waits.isLateAtCallee(origin.Attribution), r.isUndelivered(origin.Attribution, known)})
 		}
 	}
 	return requests
@@ -221,9 +223,10 @@ func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 		Suspect: first.Suspect, RequestCount: int64(len(requests)), Previous: requests[0].previous, Start: first.Start,
 		Example: requests[0].GetLocator(), requests: requests,
 	}
-	counts, lateCount := map[FieldValue]int64{}, int64(0)
+	counts, lateCount, undeliveredCount := map[FieldValue]int64{}, int64(0), int64(0)
 	for _, finding := range requests {
 		lateCount += convertFlag(finding.isLateAtCallee)
+		undeliveredCount += convertFlag(finding.isUndelivered)
 		attribution := &finding.Origin.Attribution
 		symptom.Start, symptom.LastStart = min(symptom.Start, attribution.Start), max(symptom.LastStart, attribution.Start)
 		if attribution.End == wire.OpenEnd {
@@ -242,7 +245,7 @@ func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 			}
 		}
 	}
-	symptom.IsLateAtCallee = 2*lateCount > symptom.RequestCount
+	symptom.IsLateAtCallee, symptom.IsUndelivered = 2*lateCount > symptom.RequestCount, 2*undeliveredCount > symptom.RequestCount
 	for _, value := range slices.SortedFunc(maps.Keys(counts), FieldValue.Compare) {
 		if counts[value]*minValueShare >= symptom.RequestCount {
 			symptom.Values = append(symptom.Values, FieldCount{value, counts[value]})
@@ -256,6 +259,12 @@ func (v FieldValue) Compare(other FieldValue) int {
 	return cmp.Or(cmp.Compare(v.Name, other.Name), cmp.Compare(v.Value, other.Value), cmp.Compare(v.ValueName, other.ValueName))
 }
 
+// The flags of a stored Symptom.
+const (
+	lateAtCalleeFlag = 1 << iota
+	undeliveredFlag
+)
+
 func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
 	for _, symptom := range symptoms {
 		section = appendIntegers(appendSuspect(section, symptom.Suspect), symptom.RequestCount, symptom.Start-start, symptom.End-start,
@@ -263,8 +272,8 @@ func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
 		for _, suspect := range symptom.Previous.ListSuspects() {
 			section = appendIntegers(section, int64(suspect.Host), int64(suspect.Component))
 		}
-		section = appendIntegers(section, symptom.ClockOffset, convertFlag(symptom.IsLateAtCallee), int64(symptom.Example.Host), symptom.Example.Time-start,
-			int64(symptom.Example.Hash), int64(len(symptom.Values)))
+		section = appendIntegers(section, symptom.ClockOffset, convertFlag(symptom.IsLateAtCallee)*lateAtCalleeFlag|convertFlag(symptom.IsUndelivered)*undeliveredFlag,
+			int64(symptom.Example.Host), symptom.Example.Time-start, int64(symptom.Example.Hash), int64(len(symptom.Values)))
 		for _, value := range symptom.Values {
 			section = appendIntegers(appendString(appendString(appendString(section, value.Name), value.Value), value.ValueName), value.Count)
 		}
@@ -283,10 +292,11 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 		symptom := Symptom{
 			Suspect: d.readSuspect(limits), RequestCount: int64(d.readLength()), Start: start + d.ReadSigned(), End: start + d.ReadSigned(),
 			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(), Previous: d.readPreviousSuspects(limits), ClockOffset: d.ReadSigned(),
-			IsLateAtCallee: d.ReadSigned() == 1,
-			Example: stitch.Locator{
-				Host: deployment.HostIndex(max(0, d.readIndex(limits.hostCount))), Time: start + d.ReadSigned(), Hash: uint64(d.ReadSigned()),
-			},
+		}
+		flags := d.ReadSigned()
+		symptom.IsLateAtCallee, symptom.IsUndelivered = flags&lateAtCalleeFlag != 0, flags&undeliveredFlag != 0
+		symptom.Example = stitch.Locator{
+			Host: deployment.HostIndex(max(0, d.readIndex(limits.hostCount))), Time: start + d.ReadSigned(), Hash: uint64(d.ReadSigned()),
 		}
 		for range d.readLength() {
 			symptom.Values = append(symptom.Values, FieldCount{FieldValue{d.readString(), d.readString(), d.readString()}, d.ReadSigned()})

@@ -30,6 +30,8 @@ type replyFlow struct {
 type ReplyCount struct {
 	replyFlow
 	Counts [intervalsPerSlot]int64
+	// LongestLatency is the greatest time from a call to the start of one of those replies, at this tap.
+	LongestLatency int64
 }
 
 // Replier is a component on a host. With deployment.UnknownComponent it is the host as a whole.
@@ -124,7 +126,10 @@ func (b *entryBuilder) countMessage(event *wire.Event) {
 		position = len(b.entry.Replies)
 		b.replyFlows[key], b.entry.Replies = position, append(b.entry.Replies, ReplyCount{replyFlow: key})
 	}
-	b.entry.Replies[position].Counts[event.Time/SymptomLength%intervalsPerSlot]++
+	replies := &b.entry.Replies[position]
+	if replies.Counts[event.Time/SymptomLength%intervalsPerSlot]++; event.Call != nil {
+		replies.LongestLatency = max(replies.LongestLatency, event.Time-event.Call.Time)
+	}
 }
 
 // workCounter holds the counts of the entries of one block.
@@ -241,8 +246,11 @@ func (c *workCounter) summarizeWork(symptoms []Symptom) (suspects []SuspectWork,
 	isSuspect := map[Replier]bool{}
 	for _, symptom := range symptoms {
 		isSuspect[Replier{symptom.Host, symptom.Component}] = true
-		if symptom.Sign == IgnoredHandshake { // it can be a fault of either
+		if symptom.Sign == IgnoredHandshake || symptom.IsUndelivered { // it can be a fault of either
 			isSuspect[Replier{symptom.Host, deployment.UnknownComponent}] = true
+		}
+		if symptom.IsUndelivered { // or of the other end
+			isSuspect[Replier{symptom.Witness, deployment.UnknownComponent}] = true
 		}
 	}
 	delete(isSuspect, noReplier)
