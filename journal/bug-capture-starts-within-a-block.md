@@ -20,3 +20,11 @@
 At 3.3 s, 2 of 121 do (3 before).
 
 **Cost.** Only a TCP connection with a write and no answer in one tile, and no packet in the next, searches its earlier tiles.
+
+## A long round trip
+
+**Found by** a model, in the code of this fix. With a round trip of 320 or 600 ms, the first captured call to a hung server was `unacknowledged`, although its acknowledgement followed.
+
+**Fix.** The write opens no block if the connection's next packet, within a second, acknowledges it. Asking the peer's tap for its acknowledgement was not built: it also holds one if only the way back is interrupted.
+
+**Test.** `TestFirstCapturedWriteOnALongRoundTripIsNoBlock` failed before. **Cost.** The tile after such a write is final up to 0.75 s later.

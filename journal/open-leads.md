@@ -8,7 +8,7 @@ Each was seen once, or only read in the code, by an independent tester (a model)
 - The scripts of the spent deadline and of the slow body each failed once at a load average near 190.
 - Under overload, a `partial` result stated `host_unreachable` at 0.984 for an interrupted link, before unindexed time stopped counting as silence.
 - Seed 104008 of the random application has three false incidents at 0.9 or more.
-- `FindUnansweredWrite` may open a false block where a round trip exceeds 250 ms.
+- Under a mirror port, a dead host whose link stays up hears the datagrams of other taps, so a quiet caller of it may be named as disconnected.
 - The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident. A PostgreSQL CancelRequest reads as `aborted`.
 
 **Other**

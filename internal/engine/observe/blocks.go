@@ -3,6 +3,7 @@ package observe
 import (
 	"iter"
 	"slices"
+	"time"
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
@@ -50,7 +51,7 @@ func (r *reader) deriveBlocks(tile timeline.Tile) []wire.Block {
 }
 
 // precedesCapture reports whether block, a result of blocked.FindUnansweredWrite, can have started before the capture: the tap has no
-// earlier packet of its connection, and has missed no answer that the peer's tap holds.
+// earlier packet of its connection, and has missed no answer that the peer's tap holds, nor holds a late one.
 func (r *reader) precedesCapture(block *wire.Block) bool {
 	tile := timeline.TileAt(block.Start)
 	earlier, found := connectionScan{reader: r, flow: block.Flow}.findPreviousTile(tile-maxBackoffTiles, tile-1)
@@ -58,7 +59,20 @@ func (r *reader) precedesCapture(block *wire.Block) bool {
 		return false
 	}
 	return len(r.readRepairedPackets(tile).FindConnection(block.Flow).Segments[flow.Inbound])+
-		len(r.readRepairedPackets(tile + 1).FindConnection(block.Flow).Segments[flow.Inbound]) == 0
+		len(r.readRepairedPackets(tile + 1).FindConnection(block.Flow).Segments[flow.Inbound]) == 0 && !r.isAcknowledgedLate(block)
+}
+
+// isAcknowledgedLate reports whether the next packet after the write that opens block acknowledges it, as on a long round trip. A sender
+// that knows no round trip repeats a write after a second (RFC 6298, section 2.1), which ends the search.
+func (r *reader) isAcknowledgedLate(block *wire.Block) bool {
+	first := timeline.TileAt(block.Start)
+	written := r.readPackets(first).FindConnection(block.Flow).MeasureSequences(flow.Outbound)
+	for tile := first + 2; tile <= timeline.TileAt(block.Start+int64(time.Second)); tile++ {
+		for direction, segment := range r.readPackets(tile).FindConnection(block.Flow).IterateSegments() {
+			return direction == flow.Inbound && segment.Acknowledges(written.Start+1)
+		}
+	}
+	return false
 }
 
 // hasMissedAcceptance reports whether block is a handshake that only seems pending: the peer's tap holds a prompt segment

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/packet"
 	. "kilntrace/internal/sim/journeytest"
@@ -120,4 +121,20 @@ func TestPartialReadByACallerWithoutATapIsNoFailure(t *testing.T) {
 	if call := findStep(explainWithDeltas(t, site, 50*second, 52*second, selectTrain(1)), "PlanJourney"); call.Outcome != "" || len(call.OutcomeCandidates) != 2 {
 		t.Errorf("the outcome is %q with the candidates %+v, expected a success that states a timeout too", call.Outcome, call.OutcomeCandidates)
 	}
+}
+
+// The gateway times out within the body, and replies with a fallback. The model lacks that timeout.
+func TestUnknownTimeoutWithinABodyBeforeAFallbackIsStated(t *testing.T) {
+	const start, wait = 50010 * millisecond, 2 * second
+	site, outer, inner := newJourneySite(t, HTTP, 2*millisecond)
+	outer.Send(start, Client, Message{Type: "PlanJourney", Train: 1}, BothTaps)
+	inner.Send(start+GatewayDelay, Client, Message{Type: "GetTrain", Train: 1}, BothTaps)
+	sendPartlyReadBody(inner, start+3*millisecond, start+wait)
+	outer.Send(start+wait+GatewayDelay, Server, Message{Type: "Ok"}, BothTaps)
+	call := findStep(explainWithDeltas(t, site, 50*second, 53*second, selectTrain(1)), "GetTrain")
+	testutil.ExpectFailure(t, "partial-body", func(t testing.TB) {
+		if call.Outcome == "" && len(call.OutcomeCandidates) == 0 {
+			t.Error("the call is a certain success, expected a timeout among its outcomes")
+		}
+	})
 }
