@@ -25,17 +25,29 @@ If the handshake is out of reach, or a side has joined its flight in one record,
 
 A request whose writes only the tickets separate is one call. A side that answers a `close_notify` is not the first to close.
 A command of at most 6 bytes ends its session if the server reads it and closes within 1 s, unless the client has timed out first or the previous command had the same size.
+A PROXY header and PostgreSQL's CancelRequest, two leads of the tester, are skipped by their signatures.
 
 ## Wrong guesses
 
 - I first applied an inferred padding to the whole stream. A protocol whose messages all have 18 bytes then lost every one, so it now holds only for the final records.
 - I limited the replay before an unprompted burst to four earlier bursts. Four slow tickets and the handshake are five: 4 of the generated connections failed.
+- My first commit could panic on an alert in two segments, and on a sole record whose end the tap missed. Both are rows of the table test now. 60,000 generated connections with lost, cut and altered packets then gave no panic.
+- I took two padded alerts to acknowledge the same bytes. In a recording of two JDKs they cross, and a reset can replace the FIN.
 
 ## Tests
 
 `TestGeneratedTLSConnectionHasExactlyItsCallsAndReplies` draws 4,000 connections (seeds from 110000) over padding, hash, retry, compatibility mode, resumption, client certificates, joined flights, 0 to 4 tickets and their timing,
-three endings, the order of the FINs, the tap and the tile grid. It leaves out those that `isUndecidable` names. Before the fix 3,326 were misread, and now none is.
+three endings, the order of the FINs, the start of the capture, the tap and the tile grid. It leaves out those that `isUndecidable` names. Before the fix, and without the late starts, 3,326 were misread; now none is.
 It also found that a server's flight in a later tile than the ClientHello was a reply without a call. Eight new rows of `TestOpaqueTellsControlDataFromMessages` and `TestOpaqueCallInASYNHasItsReply` fail without the fix; four more rows are the look-alikes.
+
+I also recorded 44 calls, 4 of them hung, for each of 20 pairs: Node.js, the JDK with and without keep-alive, and Go as clients; Node.js, the JDK's `SSLSocket` and `HttpsServer`, and Go with and without a certificate request as servers.
+Before the fix at least 16 pairs had an invented or lost step, or a ticket as a reply; now none has. With 3% of the packets removed from each tap, no outcome was wrong, but one of the 880 calls had its ticket as its reply, since both taps had missed a ChangeCipherSpec, and three were absent from the steps.
+Three of the recordings are in `TestLaterCaptureOfARealClientGivesTheSameOutcomesOrADoubt`. It excuses the first 120 ms of a cut JDK recording instead of 20 ms, since such a handshake takes that long.
+The control of `tls-tickets-after-request-are-reply` failed in 2 of 5 runs at a load average of 75. The capture that was kept is decoded correctly; one call came 35 ms after its trigger, against 0.5 ms in the profile, and the solver left it unmodeled at 0.5.
+
+## Not fixed
+
+Two writes of one request that are over 5 ms apart, as under Nagle's algorithm, give the packets of two pipelined commands. They stay two calls that share a reply, with both outcomes.
 
 ## Cost
 

@@ -133,6 +133,66 @@ var controlConversations = map[string]struct {
 		s.advanceTime(300 * millisecond)
 		s.closeConnection(toServer)
 	}, "call:reply 75"},
+	"padded alerts that cross": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.advanceTime(10 * millisecond)
+		s.sendWrite(toClient, paddedAlert)
+		s.sendWrite(toServer, paddedAlert)
+		s.next[toServer] -= uint32(len(paddedAlert)) // not yet received
+		s.sendSegment(toClient, packet.ACK|packet.PSH, paddedAlert)
+		s.next[toServer] += uint32(len(paddedAlert))
+		s.sendWrite(toServer, paddedAlert)
+		s.closeConnection(toClient)
+	}, "call:reply 75"},
+	"padded alert of a server after the client's timeout": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, encodeRecord(23, 90))
+		s.advanceTime(300 * millisecond)
+		s.sendWrite(toServer, paddedAlert+paddedAlert)
+		s.sendSegment(toServer, packet.FIN|packet.ACK, "")
+		s.advanceTime(2 * time.Second)
+		s.sendSegment(toClient, packet.ACK|packet.PSH, paddedAlert)
+		s.sendSegment(toServer, packet.RST, "")
+	}, "call:reply call 75"},
+	"the tap misses the end of a sole record": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendWrite(toServer, encodeRecord(23, 90))
+		s.sendWrite(toClient, encodeRecord(23, 70)[:40])
+		s.sendUncaptured(func() { s.sendWrite(toClient, encodeRecord(23, 70)[40:]) })
+		s.closeConnection(toServer)
+	}, "call:reply hole 40"},
+	"alert in two segments after Terminate": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, encodeRecord(23, 22))
+		s.advanceTime(300 * millisecond)
+		s.sendWrite(toClient, closeNotice[:5])
+		s.sendWrite(toClient, closeNotice[5:])
+	}, "call:reply 75"},
+	"a reset answers a padded alert": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, paddedAlert)
+		s.sendSegment(toClient, packet.RST|packet.ACK, "")
+	}, "call:reply 75"},
+	"PROXY line before a handshake and a hang": {func(s *session) {
+		s.sendWrite(toServer, "PROXY TCP4 198.51.100.7 198.51.100.1 1 443\r\n")
+		s.sendTLSHandshake("", "")
+		s.sendWrite(toServer, encodeRecord(23, 90))
+		s.sendWrite(toClient, encodeRecord(23, 250)+encodeRecord(23, 250))
+	}, "call"},
+	"binary PROXY header long before a request": {func(s *session) {
+		s.sendWrite(toServer, "\r\n\r\n\x00\r\nQUIT\n\x21\x11\x00\x0c"+strings.Repeat("a", 12))
+		s.advanceTime(600 * millisecond)
+		s.sendRecords(90, 70)
+	}, "call:reply 75"},
+	"CancelRequest": {func(s *session) {
+		s.sendWrite(toServer, "\x00\x00\x00\x10\x04\xd2\x16\x2e12345678")
+		s.advanceTime(300 * millisecond)
+		s.closeConnection(toClient)
+	}, ""},
+	"close instead of the reply to a first request of that size": {func(s *session) {
+		s.sendWrite(toServer, "\x00\x00\x00\x10\x00\x03\x00\x0012345678")
+		s.closeConnection(toClient)
+	}, "call:aborted"},
 	"messages of the size of a padded alert": {func(s *session) {
 		for range 2 {
 			s.sendRecords(35, 35)

@@ -23,7 +23,8 @@ type tlsConnection struct {
 	answeredCount                  int
 	ending                         string
 	// isNoticeAwaited says that the side that closes first awaits the other's FIN before it sends its own.
-	isNoticeAwaited bool
+	isNoticeAwaited    bool
+	isOlderThanCapture bool // which then lacks the handshake and the tickets
 }
 
 func selectRandomly[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -39,6 +40,9 @@ func generateTLSConnection(random *rand.Rand) tlsConnection {
 		c.ticketCount = 1
 	}
 	c.earlyTicketCount = selectRandomly(random, 0, random.IntN(c.ticketCount+1))
+	if c.isOlderThanCapture = random.IntN(4) == 0; c.isOlderThanCapture {
+		c.earlyTicketCount = c.ticketCount
+	}
 	return c
 }
 
@@ -92,8 +96,11 @@ func (c *tlsConnection) sendPackets(s *session, random *rand.Rand) (exchanges []
 			s.advanceTime(selectRandomly(random, 0, 8*millisecond))
 		}
 	}
+	s.isHidden = c.isOlderThanCapture
+	s.openConnection()
 	c.sendHandshake(s, pause)
 	sendTickets(c.earlyTicketCount)
+	s.isHidden = false
 	lateCount := c.ticketCount - c.earlyTicketCount
 	sendCall := func() {
 		s.sendWrite(toServer, c.encodeContent(toServer, 100))
@@ -143,7 +150,6 @@ func TestGeneratedTLSConnectionHasExactlyItsCallsAndReplies(t *testing.T) {
 			tap.host = 1
 		}
 		s := tap.newSession(time.Duration(random.Int64N(250e6)), random.Uint32(), random.Uint32())
-		s.openConnection()
 		exchanges, expectedReplies := connection.sendPackets(s, random)
 		result := tap.decodeAll()
 		var replies []uint64
@@ -154,7 +160,7 @@ func TestGeneratedTLSConnectionHasExactlyItsCallsAndReplies(t *testing.T) {
 		}
 		actual, expected := fmt.Sprint(describeExchanges(result), replies, result.Causes), fmt.Sprint(strings.Join(exchanges, " "), expectedReplies, []string{})
 		if actual != expected {
-			if failureCount++; failureCount <= 4 {
+			if failureCount++; failureCount <= 10 {
 				t.Errorf("seed %d, %+v: %s, expected %s", seed, connection, actual, expected)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"kilntrace/internal/base/testutil"
@@ -28,6 +29,9 @@ var clientRecordings = []struct {
 	{"postgresql", "opaque", 120, 120, 0},  // libpq: SSLRequest, the login, a query and Terminate
 	{"node-go", "opaque", 14, 14, 0},       // Node.js to net/http over TLS 1.3, with equal responses
 	{"nginx", "opaque", 80, 72, 0},         // nginx to nginx with resumed sessions; 8 requests hang
+	{"java-socket", "opaque", 14, 13, 0},   // HttpsURLConnection to the JDK's SSLServerSocket; 1 request hangs, as in the next two
+	{"java-engine", "opaque", 14, 13, 0},   // HttpsURLConnection to the JDK's HttpsServer, which joins its flight in one record
+	{"node-node", "opaque", 14, 13, 0},     // https.get of Node.js, which sends its request with Finished and resumes its sessions
 }
 
 func readRecording(t *testing.T, name string) (frames []capture.Packet) {
@@ -87,6 +91,10 @@ func TestLaterCaptureOfARealClientGivesTheSameOutcomesOrADoubt(t *testing.T) {
 			t.Errorf("%d calls, %d replies and %d failures, expected %+v", callCount, len(expected), failureCount, recording)
 			continue
 		}
+		cutDuration := dissect.MaxWriteGap * 4
+		if strings.HasPrefix(recording.name, "java") { // its first exchanges, with the handshake, take up to 120 ms
+			cutDuration = int64(120 * millisecond)
+		}
 		for variant := range 40 {
 			first, shift := random.IntN(len(frames))*min(variant%4, 1), random.Int64N(250e6)
 			_, replies, calls := decodeReplies(first, shift)
@@ -94,12 +102,12 @@ func TestLaterCaptureOfARealClientGivesTheSameOutcomesOrADoubt(t *testing.T) {
 				whole, exists := expected[id]
 				isDoubted := reply.TypeDoubt > dissect.MaxSettledDoubt || reply.IsBodyUnfinished || reply.CallID == dissect.UnpairedCallID
 				// The start can cut a call or a handshake, whose rest is then a call of its own.
-				if isCut := reply.Time < frames[first].Time+dissect.MaxWriteGap*4 && first > 0; !isCut && !isDoubted && (!exists || reply.Failure != whole.Failure) {
+				if isCut := reply.Time < frames[first].Time+cutDuration && first > 0; !isCut && !isDoubted && (!exists || reply.Failure != whole.Failure) {
 					t.Errorf("%s from packet %d, shifted by %d ns: the reply %+v, expected %+v", recording.name, first, shift, reply, whole)
 				}
 			}
 			for id, whole := range expected {
-				if _, exists := replies[id]; !exists && (calls[whole.CallID] || first == 0) && (first == 0 || whole.Time >= frames[first].Time+dissect.MaxWriteGap*4) {
+				if _, exists := replies[id]; !exists && (calls[whole.CallID] || first == 0) && (first == 0 || whole.Time >= frames[first].Time+cutDuration) {
 					t.Errorf("%s from packet %d, shifted by %d ns: the reply %+v is absent", recording.name, first, shift, whole)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
 )
 
 const (
@@ -45,11 +46,11 @@ func (m *machine) readHandshake() {
 			isFound = end > start && m.readFlights(dissect.Extent{Start: start, End: end}, last, offer)
 		}
 	}
-	if m.responsePadding == unknownPadding {
-		m.paddedAlertStarts[m.ToClient] = m.findPaddedAlerts(m.ToClient)
-	}
-	if m.requestPadding == unknownPadding {
-		m.paddedAlertStarts[m.ToServer] = m.findPaddedAlerts(m.ToServer)
+	// The alerts of either side can show those of the other.
+	for _, direction := range [...]flow.Direction{m.ToClient, m.ToServer, m.ToClient} {
+		if direction == m.ToClient && m.responsePadding == unknownPadding || direction == m.ToServer && m.requestPadding == unknownPadding {
+			m.paddedAlertStarts[direction] = m.findPaddedAlerts(direction)
+		}
 	}
 	if isFound {
 		m.tickets = m.findTickets()
@@ -57,9 +58,11 @@ func (m *machine) readHandshake() {
 }
 
 // skipClearRecords returns the end of the client's records from start on whose type shows a handshake, and the position of the last one.
-// latestOffer is that of the last ClientHello among them, or offer. A HelloRetryRequest elicits a second one.
+// It also skips the opening units before them. latestOffer is that of the last ClientHello among them, or offer.
+// A HelloRetryRequest elicits a second one.
 func skipClearRecords(stream *dissect.Stream, start, offer int) (end, last, latestOffer int) {
-	for end = start; ; {
+	start = skipOpeningUnits(stream, start)
+	for end, last = start, dissect.MinPosition; ; {
 		contentType, size := readRecord(stream, end)
 		if contentType != handshake && contentType != changeCipherSpec {
 			return end, last, offer

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kilntrace/internal/engine/dissect"
+	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/packets/packet"
 )
 
@@ -39,7 +40,9 @@ func (m *machine) announcesClose(b burst) bool {
 	}
 	// A server that dies closes too, but probably not just at a command without an argument.
 	isBare := size <= maxBareCommandSize && (hasAlert || response.Start == response.End)
-	if isBare && m.session.Span.Contains(b.time) && m.findClose(m.ToClient) == nil {
+	_, recordSize := readRecord(m.responses, response.Start)
+	if isUndecided := response.Start == response.End || response.Start+recordSize > response.End; isUndecided && size <= maxBareCommandSize &&
+		m.session.Span.Contains(b.time) && m.findClose(m.ToClient) == nil {
 		m.closeDemand.Deadline = max(m.closeDemand.Deadline, b.lastTime+dissect.MaxFragmentDelay)
 	}
 	if len(m.session.ListClosings()) == 0 && !hasAlert {
@@ -55,13 +58,18 @@ func (m *machine) announcesClose(b burst) bool {
 	} else if !isBare || !hasAlert && (server.Close == nil || server.Close.Position != b.received) {
 		return false
 	}
-	return isClientPrompt || server.Close != nil && server.Close.First <= deadline || m.precedesSlowClose(b)
+	if isClientPrompt || server.Close != nil && server.Close.First <= deadline {
+		return true
+	} else if hasAlert {
+		return m.precedesSlowClose(b, m.responses.GetSegment(response.Start))
+	}
+	return m.precedesSlowClose(b, server.Close.Segment)
 }
 
-// precedesSlowClose reports whether the server has read the bare command b and then closed, although not at once. It must not close in answer
-// to the client's timeout, nor have answered a command of that size just before.
-func (m *machine) precedesSlowClose(b burst) bool {
-	client, server := m.findClose(m.ToServer), m.findClose(m.ToClient)
+// precedesSlowClose reports whether the server has read the bare command b and then closed with the segment server, although not at once. It must
+// not close in answer to the client's timeout, nor have answered a command of that size just before.
+func (m *machine) precedesSlowClose(b burst, server *flow.Segment) bool {
+	client := m.findClose(m.ToServer)
 	if server.Flags&packet.RST != 0 || getAcknowledged(server, m.requests) < b.End || server.Time > b.lastTime+dissect.MaxFragmentDelay ||
 		client != nil && client.Time > b.lastTime+minCallTimeout && client.Time < server.Time {
 		return false

@@ -111,7 +111,8 @@ func (m *machine) isAnsweredByCall(end int) bool {
 // isAnsweredByClose reports whether the client closes at once after the server's record, and before the server does.
 func (m *machine) isAnsweredByClose(record dissect.Extent) bool {
 	closing := m.findClose(m.ToServer)
-	return closing != nil && getAcknowledged(closing, m.responses) == record.End && closing.Time <= m.responses.GetSegment(record.End-1).Time+dissect.MaxWriteGap
+	return closing != nil && getAcknowledged(closing, m.responses) == record.End &&
+		closing.Time <= m.responses.GetSegment(min(record.End, m.responses.GetEnd())-1).Time+dissect.MaxWriteGap
 }
 
 // mayBeTicket reports whether reply is the server's first record after a handshake without other tickets, and the client neither closes at

@@ -91,11 +91,19 @@ func (m *machine) findPaddedAlerts(direction flow.Direction) int {
 		return dissect.MaxPosition
 	}
 	start := last
-	if previous := last - paddedAlertSize; hasAlertSize(previous) && m.getReceived(stream, previous) == m.getReceived(stream, last) &&
-		!hasAlertSize(previous-paddedAlertSize) {
-		start = previous
+	if previous := last - paddedAlertSize; hasAlertSize(previous) && !hasAlertSize(previous-paddedAlertSize) {
+		if between := (dissect.Extent{Start: m.getReceived(stream, previous), End: m.getReceived(stream, last)}); between.Start == between.End || m.isAlert(reverse, between) {
+			start = previous
+		}
+	}
+	if direction == m.ToClient && m.findNotice(m.ToServer) != nil && m.getReceived(stream, start) >= reverse.GetEnd() {
+		return start // it follows the notice of a client that awaits nothing
 	}
 	deadline, closing := stream.GetSegment(last).Time+dissect.MaxFragmentDelay, m.session.GetSender(direction).Close
+	if reset := m.session.GetSender(m.ToClient).Reset; closing == nil && direction == m.ToServer && reset != nil &&
+		reset.First <= stream.GetSegment(last).Time+dissect.MaxWriteGap {
+		closing = reset // after which the client sends no FIN
+	}
 	if closing == nil || closing.First > deadline {
 		if closing == nil && m.session.Span.Contains(stream.GetSegment(start).Time) {
 			m.closeDemand.Deadline = max(m.closeDemand.Deadline, deadline)
@@ -105,7 +113,10 @@ func (m *machine) findPaddedAlerts(direction flow.Direction) int {
 	if m.handshake.End == dissect.MinPosition || m.handshake.lacksHello {
 		m.closeDemand.History = m.session.MaxPause
 	}
-	response := dissect.Extent{Start: m.getReceived(stream, last), End: getAcknowledged(closing.Segment, reverse)}
+	response := dissect.Extent{Start: m.getReceived(stream, last), End: closing.Position}
+	if closing.Direction == direction {
+		response.End = getAcknowledged(closing.Segment, reverse)
+	}
 	if direction == m.ToServer { // a server answers an alert with its own and its FIN, but a client answers a last reply alike
 		if response.End = min(response.End, reverse.GetEnd()); m.isAlert(reverse, response) {
 			return start
