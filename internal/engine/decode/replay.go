@@ -16,11 +16,12 @@ func (c *connectionDecoder) replayConnection() {
 	checkpoint, first := session.GetCheckpoint(), c.findReplayStart()
 	c.exceedsBudget = false
 	c.startMachine(machine, first, 0)
+	var demand dissect.Demand
 	for hasAwaitedClose := false; !c.isAlone; {
 		if session.UpdateLimits() && c.extendWindow(session.Window.End) {
 			continue
 		}
-		demand := machine.Advance()
+		demand = machine.Advance()
 		earlier, hasPackets := c.findEarlierStart(first, demand)
 		if first = earlier; hasPackets {
 			session.RollBack(checkpoint)
@@ -32,6 +33,8 @@ func (c *connectionDecoder) replayConnection() {
 			hasAwaitedClose = true
 		}
 	}
+	c.addEarlierInterruptions(first, demand)
+	c.addInterruptions(1, c.getLastOffset())
 	session.HistoryStart = min(session.Window.Start, c.getSpan(first).End) // the search may have ended at a tile without coverage
 	session.EndInput()
 	machine.Advance()

@@ -20,6 +20,8 @@ type Tap struct {
 	ContextFlows []wire.Flow
 	// Causes says, sorted, why application traffic of the tile is not in Events.
 	Causes []string
+	// Interruptions holds the holes of the capture, in other tiles, that can hide or change one of Events.
+	Interruptions []timeline.Missing
 	// UnitCounts counts, by description, the units of the layers below the messages, such as RaSTA PDUs.
 	UnitCounts map[string]int
 	flow.Counters

@@ -10,7 +10,7 @@ import (
 )
 
 // interruptsStage reports whether the stages of an observation must name absent wherever they reach it. They pass over a hole, as over the
-// time outside the capture: the packets on both sides give their diagnoses and repairs, and a message without its call shows that it lacks one.
+// time outside the capture: the packets on both sides give their diagnoses and repairs. requireInterruptions names the holes that can change a message.
 func interruptsStage(absent timeline.Missing) bool { return absent.IsUnreadable() && !absent.IsHole() }
 
 // selectUnreadableWithHoles is selectUnreadable for a search that takes the absence of a packet as a fact.
@@ -84,6 +84,21 @@ func (r *reader) requireCallSearch(observation *wire.Observation, tile timeline.
 		}
 	}
 	observation.Missing = timeline.NormalizeMissing(observation.Missing)
+}
+
+// selectInterruptions returns the entries of missing that are holes of the capture. It modifies missing.
+func selectInterruptions(missing []timeline.Missing) []timeline.Missing {
+	return slices.DeleteFunc(missing, func(absent timeline.Missing) bool { return !absent.IsHole() })
+}
+
+// requireInterruptions makes the holes count for observation that can hide the other end of one of its calls or messages, at any distance.
+// Those of the decoder can also add or remove an event, so a selection depends on them.
+func requireInterruptions(observation *wire.Observation, paired *pairing) {
+	if paired.decoded == nil || len(paired.decoded.Interruptions)+len(paired.interruptions) == 0 {
+		return
+	}
+	observation.Missing = timeline.NormalizeMissing(slices.Concat(observation.Missing, paired.decoded.Interruptions, paired.interruptions))
+	observation.Awaited = timeline.NormalizeMissing(slices.Concat(observation.Awaited, paired.decoded.Interruptions))
 }
 
 // appendClipped appends the parts of missing that lie in span to list.

@@ -75,6 +75,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	observation.Awaited = r.takeAwaited(tile)
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
 	r.requireCallSearch(&observation.Observation, tile)
+	requireInterruptions(&observation.Observation, r.readPairing(tile))
 	observation.TapMissing = r.selectOwnMissing(observation.Missing, tile.Range())
 	return observation
 }

@@ -40,6 +40,8 @@ type callLink struct {
 type pairing struct {
 	decoded *messages
 	links   []callLink
+	// interruptions holds the holes of the capture that a search has reached without finding its call.
+	interruptions []timeline.Missing
 }
 
 func (p *pairing) Size() int {
@@ -64,8 +66,11 @@ func (r *reader) readPairing(tile timeline.Tile) *pairing {
 		orphans := decoded.orphans
 		result := &pairing{decoded: decoded, links: make([]callLink, len(orphans))}
 		for i, reply := range orphans {
-			search := callSearch{reader: r, decoded: decoded, reply: reply, key: getCallKey(reply), tile: tile}
-			result.links[i] = search.findCall()
+			search := callSearch{reader: r, decoded: decoded, reply: reply, key: getCallKey(reply), tile: tile, firstTile: tile}
+			if result.links[i] = search.findCall(); result.links[i].call == nil {
+				searched := timeline.Range{Start: search.firstTile.Range().Start, End: reply.Time}.Hull(result.links[i].lossSpan)
+				result.interruptions = timeline.NormalizeMissing(append(result.interruptions, selectInterruptions(search.listOwnMissing(searched))...))
+			}
 		}
 		return result
 	})
@@ -81,8 +86,10 @@ type callSearch struct {
 	reply   *wire.Event
 	key     callKey
 	tile    timeline.Tile
-	idBits  int         // the width of key.id; set once the call is not in the preceding tile
-	flows   []wire.Flow // on which the call can have been sent, besides the reverse of the reply's
+	// firstTile is the earliest tile that findCall has searched.
+	firstTile timeline.Tile
+	idBits    int         // the width of key.id; set once the call is not in the preceding tile
+	flows     []wire.Flow // on which the call can have been sent, besides the reverse of the reply's
 	// upper is the time of the call with the next higher id, and at first that of the reply. isPassed is
 	// set once a call with a lower id has been found before upper.
 	upper    int64
@@ -112,19 +119,19 @@ func (s *callSearch) findCall() callLink {
 	if call := s.findSameTileCall(); call != nil {
 		return callLink{call: call.ShareRef()}
 	}
-	isCut, firstTile := false, s.tile
+	isCut := false
 	maxDistance := timeline.CountTiles(s.model.Parameters.MaxActivation)
 	for distance := 1; !isUnpaired && distance <= maxDistance; distance++ {
 		tile := s.tile - timeline.Tile(distance)
 		if distance > timeline.CountTiles(lostCallLookback) {
 			if count := s.skipSlot(tile, s.tile-timeline.Tile(maxDistance)); count > 0 {
-				distance, firstTile = distance+count-1, tile-timeline.Tile(count-1)
+				distance, s.firstTile = distance+count-1, tile-timeline.Tile(count-1)
 				continue
 			}
 		}
 		earlier := s.readMessages(tile)
 		open := s.listOpenCalls(earlier)
-		firstTile = tile
+		s.firstTile = tile
 		if s.isSiblingLatestUse(tile, open) {
 			return callLink{call: s.sibling.ShareRef()}
 		}
@@ -166,8 +173,8 @@ func (s *callSearch) findCall() callLink {
 	if span := s.findOwnIdleHole(); !span.IsEmpty() {
 		return callLink{lossSpan: span}
 	}
-	searched := timeline.Range{Start: firstTile.Range().Start, End: s.reply.Time}
-	if s.acceptsSibling() && (len(s.listOwnMissing(searched)) == 0 || s.hasCommonCounter() || s.isOpenedAfter(firstTile.Range().Start)) {
+	searched := timeline.Range{Start: s.firstTile.Range().Start, End: s.reply.Time}
+	if s.acceptsSibling() && (len(s.listOwnMissing(searched)) == 0 || s.hasCommonCounter() || s.isOpenedAfter(s.firstTile.Range().Start)) {
 		return callLink{call: s.sibling.ShareRef()}
 	}
 	// Ids need not count up. One that only one call has used identifies that call, unless a counter can have wrapped to it.
@@ -178,7 +185,7 @@ func (s *callSearch) findCall() callLink {
 		return s.linkSecondReply()
 	}
 	if !isUnpaired && !isCut && s.idBits >= 32 && s.lower == 0 {
-		if call := s.findDistantCall(firstTile - 1); call != nil {
+		if call := s.findDistantCall(s.firstTile - 1); call != nil {
 			return callLink{call: call.ShareRef()}
 		}
 	}
@@ -187,7 +194,7 @@ func (s *callSearch) findCall() callLink {
 		// A loss without a sign is more probable than a call from before the capture, or from beyond MaxActivation.
 		s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
 		possible = searched
-		if s.mayLieInDowntime(firstTile) {
+		if s.mayLieInDowntime(s.firstTile) {
 			return callLink{}
 		}
 	}

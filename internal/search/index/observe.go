@@ -264,31 +264,33 @@ func isPartlyReceived(event *wire.Event) bool {
 }
 
 // pairLaterReplies pairs the replies in the tile after the slot, which saves a search for most calls that are open
-// at its end. A captured reply is final, so the entry does not depend on the coverage of that tile.
+// at its end. Such a call depends only on the coverage that can change the captured events of that tile, such as the end of a body.
 func (b *entryBuilder) pairLaterReplies(tile timeline.Tile) error {
 	observation, err := b.observer.ReadObservation(b.ctx, b.host, tile)
 	if err != nil {
 		return err
 	}
 	for index := range observation.Events {
-		if event := &observation.Events[index]; event.Kind == wire.KindReply && event.Origin == wire.Captured {
-			b.pairReply(event)
+		if event := &observation.Events[index]; event.Kind == wire.KindReply && event.Origin == wire.Captured && b.pairReply(event) && len(observation.Awaited) > 0 {
+			b.entry.Missing = timeline.NormalizeMissing(append(b.entry.Missing, observation.Awaited...))
+			b.entry.CoverageDependencies = appendCoverageDependencies(b.entry.CoverageDependencies, observation.Awaited, anySubject, getInstant(event.Call.Time))
 		}
 	}
 	return nil
 }
 
-// pairReply records reply with its call, if that lies in the slot.
-func (b *entryBuilder) pairReply(reply *wire.Event) {
+// pairReply records reply with its call, and reports whether that lies in the slot.
+func (b *entryBuilder) pairReply(reply *wire.Event) (isPaired bool) {
 	if reply.Call == nil {
-		return
+		return false
 	}
 	index := sort.Search(len(b.calls), func(index int) bool { return b.calls[index].time >= reply.Call.Time })
 	for ; index < len(b.calls) && b.calls[index].time == reply.Call.Time; index++ {
 		if captured := &b.calls[index]; captured.reply == nil && captured.call.ID == reply.Call.ID {
-			captured.reply = reply
+			captured.reply, isPaired = reply, true
 		}
 	}
+	return isPaired
 }
 
 func (b *entryBuilder) addFailure(event *wire.Event) error {
