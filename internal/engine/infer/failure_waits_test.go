@@ -3,6 +3,7 @@ package infer
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -162,5 +163,43 @@ func TestSpreadOfNineWaitsIsRarelyHalved(t *testing.T) {
 	}
 	if t.Log(halvedCount); halvedCount > 30 {
 		t.Errorf("%d of 1,000 estimates are below half the true range, expected at most 30", halvedCount)
+	}
+}
+
+// The hidden lock hangs, and the front gives up after 200 ms. Most windows hold one request, or none.
+func TestSparseTimeoutsShowAHungHiddenCallee(t *testing.T) {
+	t.Parallel()
+	h := newMinedHost(t, func(m *model.Model) {
+		exit := newExitStep(newDecision(false, "Free", 0, 400))
+		exit.Branches[1][0].Delay = nil // as the learner adds it, and like any delay of the model
+		m.Rules[0].Steps = slices.Insert(m.Rules[0].Steps, 1, exit)
+		slow := model.Step{Operation: model.Reply, Name: "Moved", Message: "Moved", Delay: programtest.NewHistogram(190 * time.Millisecond)}
+		m.Rules = append(m.Rules, model.Rule{Class: "Point", Trigger: "Move", Steps: []model.Step{slow}})
+	})
+	var failures []*wire.Event
+	for start, random := int64(0), rand.New(rand.NewPCG(1, 1)); start < 12_000_000; start += 700_000 + random.Int64N(200_000) {
+		failures = append(failures, h.addEvent(start+200_600, refused, h.addEvent(start, request, nil, 7)))
+	}
+	for index, failure := range failures[3:] {
+		if run, origin := h.findOrigin(t, failure); origin.Type != check || !origin.TimedOut {
+			t.Errorf("request %d has the run %q, expected the timeout of Check", index, h.formatRun(run))
+		}
+	}
+}
+
+// The point refuses each Move after 150 ms, and the busy front passes that on after 1.6 to 2.6 ms.
+func TestSlowlyPassedFailuresRevealNoTimeout(t *testing.T) {
+	t.Parallel()
+	h := newMinedHost(t, func(*model.Model) {})
+	var failures []*wire.Event
+	for start, random := int64(0), rand.New(rand.NewPCG(1, 1)); start < 3_000_000; start += 30_000 + random.Int64N(40_000) {
+		trigger := h.addEvent(start, request, nil, uint64(start))
+		h.addEvent(start+150_600, blocked, h.addEvent(start+600, movePoint, nil, uint64(start)))
+		failures = append(failures, h.addEvent(start+152_200+random.Int64N(1000), refused, trigger))
+	}
+	for index, failure := range failures {
+		if run, origin := h.findOrigin(t, failure); origin.Type != blocked || origin.Event == nil {
+			t.Fatalf("request %d has the run %q, expected the captured Blocked as its origin", index, h.formatRun(run))
+		}
 	}
 }

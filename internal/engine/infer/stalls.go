@@ -24,23 +24,27 @@ type stallEvidence struct {
 }
 
 // findStalls returns the components of the solved problem that delay many of their steps.
-func (p *problem) findStalls() (stalls []program.Stall) {
+func (p *problem) findStalls(extent *scope) (stalls []program.Stall, err error) {
 	suspects := p.listStallSuspects()
 	if len(suspects) == 0 && !p.window.HasFailure() {
-		return nil
+		return nil, nil
 	}
-	stalledCounts := p.countLeafStalls()
-	if len(suspects) < 2 && slices.Max(append(stalledCounts, 0)) < minStallCount {
-		return nil
+	earlierCount, err := p.countEarlierSuspects(extent, suspects)
+	stalledCounts, suspectCount := p.countLeafStalls(), float64(len(suspects)+earlierCount)
+	if err != nil || suspectCount < minStallCount && slices.Max(append(stalledCounts, 0)) < minStallCount {
+		return nil, err
 	}
 	timelyCounts := p.countTimelyCalls()
 	p.countTimelyActivations(timelyCounts, suspects)
-	mayStall := p.markPossibleStalls(suspects, stalledCounts, timelyCounts)
+	mayStall := p.markPossibleStalls(suspects, suspectCount/float64(max(len(suspects), 1)), stalledCounts, timelyCounts)
 	if !slices.Contains(mayStall, true) {
-		return nil
+		return nil, nil
 	}
-	evidence := p.probeStalls(suspects)
-	weight := float64(len(suspects)) / float64(max(min(len(suspects), maxStallProbes), 1))
+	var evidence []stallEvidence
+	if suspectCount >= minStallCount {
+		evidence = p.probeStalls(suspects)
+	}
+	weight := suspectCount / float64(max(min(len(suspects), maxStallProbes), 1))
 	counts, rates := make([]float64, len(stalledCounts)), slices.Repeat([]float64{initialStallRate}, len(stalledCounts))
 	for range stallIterations {
 		for component := range counts {
@@ -65,11 +69,12 @@ func (p *problem) findStalls() (stalls []program.Stall) {
 			stalls = append(stalls, program.Stall{Component: p.window.Host.Components[component], Bits: max(bits, 1)})
 		}
 	}
-	return stalls
+	return stalls, nil
 }
 
 // markPossibleStalls returns, by component, whether it would count as stalled if each suspect that can reach it had a stall there, and no other run.
-func (p *problem) markPossibleStalls(suspects []int, stalledCounts, timelyCounts []float64) []bool {
+// Each suspect stands for suspectWeight runs.
+func (p *problem) markPossibleStalls(suspects []int, suspectWeight float64, stalledCounts, timelyCounts []float64) []bool {
 	counts, otherCounts, isReached := slices.Clone(stalledCounts), make([]float64, len(stalledCounts)), make([]bool, len(stalledCounts))
 	for run, labels := range p.labels {
 		clear(isReached)
@@ -78,14 +83,14 @@ func (p *problem) markPossibleStalls(suspects []int, stalledCounts, timelyCounts
 				isReached[label.Program.ComponentPosition] = true
 			}
 		}
-		target := otherCounts
+		target, weight := otherCounts, 1.0
 		if _, isSuspect := slices.BinarySearch(suspects, run); isSuspect {
-			target = counts
+			target, weight = counts, suspectWeight
 			markReachable(p.roots[run].Programs[0], isReached, make([]bool, len(p.window.Host.Programs)))
 		}
 		for component := range target {
 			if isReached[component] {
-				target[component]++
+				target[component] += weight
 			}
 		}
 	}
@@ -205,9 +210,6 @@ func isHiddenReply(label *lattice.Label) bool {
 
 // probeStalls returns the evidence of at most maxStallProbes of suspects. It changes no lattice of the problem.
 func (p *problem) probeStalls(suspects []int) (evidence []stallEvidence) {
-	if len(suspects) < 2 {
-		return nil
-	}
 	p.jobs = p.jobs[:0]
 	for _, run := range selectEvenly(suspects, maxStallProbes) {
 		p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, false)})

@@ -216,10 +216,19 @@ func isDated(event *wire.Event) bool {
 }
 
 // dropPropagatedFailures removes the sent failures that directly follow received, a failure. Their time is that of another host's timeout.
+// A busy process can take longer for that, so a late failure reply that none directly follows also takes the next one of its receiver.
 func (t *timeoutSearch) dropPropagatedFailures(received *wire.Event) {
-	for len(t.failures) > 0 && t.failures[len(t.failures)-1].Time-received.Time < timeoutTolerance {
-		t.failures, t.propagatedCount = t.failures[:len(t.failures)-1], t.propagatedCount+1
+	keptCount := len(t.failures)
+	for keptCount > 0 && t.failures[keptCount-1].Time-received.Time < timeoutTolerance {
+		keptCount--
 	}
+	if keptCount == len(t.failures) && keptCount > 0 && received.Call != nil {
+		if next := t.failures[keptCount-1]; next.From == received.To && (next.Call == nil || next.Call.Time <= received.Call.Time) &&
+			next.Time-received.Time < (received.Time-received.Call.Time)/propagationDivisor {
+			keptCount--
+		}
+	}
+	t.failures, t.propagatedCount = t.failures[:keptCount], t.propagatedCount+len(t.failures)-keptCount
 }
 
 // isMasked reports whether a usually slower call that starts together with call, which is of site, is overdue at failureTime too. A

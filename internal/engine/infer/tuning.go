@@ -45,6 +45,8 @@ const (
 	refutedRiseScore = -3 * logspace.Bit
 	minRiseScore     = 10 * logspace.Bit
 	certainRiseScore = 40 * logspace.Bit
+	// A window with at most maxSparseSuspects suspects of a stall also counts up to maxEarlierSuspects before it.
+	maxSparseSuspects, maxEarlierSuspects = 3, 8
 	// maxNeighborRadius bounds the distance of the waits that show how often a common wait occurs by chance.
 	maxNeighborRadius = int64(100 * time.Millisecond)
 	// timeoutResolution is the number of steps in which a revealed timeout is stated, at least.
@@ -220,6 +222,8 @@ const (
 	// a time that follows the timeout.
 	timeoutTolerance = int64(1500 * time.Microsecond)
 	reactionDelay    = int64(200 * time.Microsecond)
+	// A failure is taken to be passed on within 1/propagationDivisor of the time for which it was awaited.
+	propagationDivisor = 16
 	// receiveJitter is the error of the time at which an activation takes in a captured message.
 	receiveJitter = int64(10 * time.Microsecond)
 )
