@@ -77,3 +77,6 @@ with parallel calls, only the first gap is estimated.
 
 Only `model build` and `model draft` do more, and the estimate runs only if a service truncates its starts. No format changes. A model
 must be rebuilt to gain from these fixes.
+
+**Later.** A failed gRPC span without any status was learned as `Unknown`, so hidden replies stated a status that nothing showed. It is now the type `Error`, which stands for any failure
+(`TestFailedGRPCSpanWithoutAStatusGetsNone`, an expected failure before). A captured status is still not matched with that step, and counts as unprofiled.

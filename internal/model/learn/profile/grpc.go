@@ -71,10 +71,9 @@ func (r *typeResolver) matchGRPCMethod(e exchange) string {
 
 // findGRPCReply returns the reply with the status of the spans, which are of a gRPC call.
 func (r *typeResolver) findGRPCReply(e exchange, isFailed bool) *wire.Type {
-	const unknownCode = 2
 	code := slices.Index(grpcStatuses, parseGRPCStatus(e.findAttribute(grpcStatusKeys...)))
 	if code < 0 && isFailed {
-		code = unknownCode
+		return r.described[protocol.GRPCError]
 	}
 	return r.described[protocol.GRPCStatuses[max(code, 0)]]
 }

@@ -2,25 +2,10 @@ package profile
 
 import (
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"kilntrace/internal/base/testutil"
 )
-
-func TestFailedGRPCSpanWithoutAStatusGetsNone(t *testing.T) {
-	result := loadLibrarySpans(t, formatZipkinSpans(1, gatewaySpan,
-		"2 1 gateway client rail.Timetable/FindTrain 100 900 error=true", "3 2 timetable server rail.Timetable/FindTrain 200 800 error=true"))
-	actual := formatCalls(result.Messages[0])
-	if !strings.HasPrefix(actual, "Timetable.FindTrain=") {
-		t.Fatalf("the calls are %q, expected FindTrain", actual)
-	}
-	testutil.ExpectFailure(t, "span-details", func(t testing.TB) {
-		if strings.HasSuffix(actual, "=Unknown") {
-			t.Errorf("the call is %q, expected a failure that stands for any status", actual)
-		}
-	})
-}
 
 // listCallCounts returns how many of 100 activations have each number of calls. Each has two spans to the store that share their round trip.
 func listCallCounts(t *testing.T, attributes string) map[int]int {

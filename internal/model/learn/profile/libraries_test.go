@@ -304,3 +304,11 @@ func TestHiddenCallFailsByItsStatusWithoutAnErrorTag(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedGRPCSpanWithoutAStatusGetsNone(t *testing.T) {
+	result := loadLibrarySpans(t, formatZipkinSpans(1, gatewaySpan,
+		"2 1 gateway client rail.Timetable/FindTrain 100 900 error=true", "3 2 timetable server rail.Timetable/FindTrain 200 800 error=true"))
+	if actual := formatCalls(result.Messages[0]); actual != "Timetable.FindTrain="+protocol.GRPCError {
+		t.Errorf("the call is %q, expected the failure that stands for any status", actual)
+	}
+}
