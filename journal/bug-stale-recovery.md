@@ -57,6 +57,8 @@ Without an archive, and for the last 5 s before the loss, a recovery still disca
 
 **Options**, by reasoning. Recording the end of each import in the catalog costs a command for each, and keeps other captures from the time. Without the condition of no watermark, the gap before each new spool would raise the alert.
 
+**Cost.** If a recovery loses every holder of a replaced agent's epoch, the gap before its takeover is `unavailable` too, although nothing may have been uploaded there.
+
 **What remains.** If the survivor has an earlier watermark of the epoch, the time after it stays `not_flushed` until it expires.
 
 ## A superseded epoch was live again
