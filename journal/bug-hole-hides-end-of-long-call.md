@@ -28,3 +28,7 @@ fail without the fix. The three scripts and their controls hold.
 In `TestCompleteAnswerBesideAHoleHasTheBytesOfTheWholeCapture`, 776 instead of 780 of 1,724 answers are complete.
 
 **Limit.** A search reports no hole more than the longest activation (40 s by default) before the reply or the close.
+
+With `opaque`, the first exchange of a connection after a hole names that hole within the same limit, since a call in it could still be open.
+
+**Also checked, once.** The first test with 23 endings (failures, late and absent replies, closes by either side, slow and cut streams, a reset after other calls) had no wrong answer. It took 11 s, so seven were kept.
