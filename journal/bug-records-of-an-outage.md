@@ -23,3 +23,6 @@
 The second run had less steal, so the two differ by more than the fix.
 
 **Test.** `TestRecordsOfAnOutageAreFoundBeforeRepair` failed without it.
+
+**A regression of the first version.** It also asked a second holder that was down, so each absent record cost a timeout of 250 ms, and queries took 3.5 s after the loss of a centre.
+`TestLossOfTheLargerCentreWithItsHostsLeavesQueriesPrompt` showed it. A suspect is now asked only if no other holder responds. The figures above are of the first version.

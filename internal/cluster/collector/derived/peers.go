@@ -82,7 +82,8 @@ func (s *Store) fetchRecord(ctx context.Context, holders []api.Member, key store
 	sendRequest := func(holder api.Member) ([]store.Record, error) {
 		return s.reads.Call(ctx, holder, []store.Record{newRecord(key, nil)})
 	}
-	absentCount := 0
+	// A suspect is not worth its timeout once another holder has responded.
+	absentCount, trustedCount := 0, len(slices.DeleteFunc(slices.Clone(holders), s.cluster.IsSuspect))
 	for result := range hedge.RunAdaptive(ctx, s.hedgePolicy, holders, time.Now(), sendRequest) {
 		if result.Err != nil {
 			continue
@@ -91,7 +92,7 @@ func (s *Store) fetchRecord(ctx context.Context, holders []api.Member, key store
 			s.fetchedRecords.Inc()
 			return result.Value[0].Data, true
 		}
-		if absentCount++; absentCount == askedHolderCount {
+		if absentCount++; absentCount >= min(askedHolderCount, trustedCount) {
 			break
 		}
 	}
