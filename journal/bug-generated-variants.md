@@ -80,6 +80,7 @@ Each fix has a row of that seed in `regressions.json`, which failed before it.
 | An aborted call was `answered`, or had a false `capture_loss`. | The network lost a part of a message before an RST, and that passed for a loss of the tap. | The host's acknowledgement shows that it lacks those bytes. | 1248, 110760 |
 | Calls were doubled after a link interruption. | The sender sent new bytes before it repeated a segment that was lost again. A retransmission in the tile before then passed for the flow's earlier activity. | The search for the first transmission passes one more such tile. | 110504 |
 | A gap beside its own message. | The sender's tap and the network lost one segment, and its retransmission came after the next tile. | An unacknowledged outbound hole awaits that retransmission. | 112708 |
+| The same after a long interruption, in lossless captures. | A bare acknowledgement of the caller's FIN revealed the lost reply, and the caller does not answer that. | Such a hole is older than the FIN, so the network has lost it. | 774 |
 | Every response of a pipeline was under the next request, at 1. | The tap had the SYN and missed the first request, whose range could count as empty. | The first response answers that range. | 111858 |
 | A reply was under a call of another connection, at 1. | That call had the same id, and the hole of the reply's own idle connection was searched later. | That hole excludes the other call, unless the pool has one counter. | 112432 |
 | A caller without a tap had certainly got a reply that the network lost. | Only a retransmission or the caller's RST counted as a sign. | So does a later segment that does not acknowledge it, and a rejected RST. Both outcomes are stated. | 110394, 115426 |

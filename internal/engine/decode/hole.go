@@ -328,7 +328,15 @@ func (h *history) isAwaited(hole Hole) bool {
 		sent := h.getSegments(offset, flow.Outbound)
 		isAnswered = isAnswered || len(sent) > 0 && sent[len(sent)-1].Time >= hole.Span.End-1
 	}
-	return isAnswered && !h.isAcknowledged(flow.Inbound, hole.Start+1)
+	return (isAnswered || h.isRevealedByAcknowledgement(hole)) && !h.isAcknowledged(flow.Inbound, hole.Start+1)
+}
+
+// isRevealedByAcknowledgement reports whether an inbound hole shows only in the bare acknowledgement of the host's latest payload or FIN.
+// Bytes that the peer sent after receiving that would have carried the acknowledgement, so the hole is older, and the host did not have it.
+func (h *history) isRevealedByAcknowledgement(hole Hole) bool {
+	received := flow.SelectSegments(h.getSegments(0, flow.Inbound), timeline.Range{Start: hole.Span.End - 1, End: hole.Span.End})
+	sent, found := h.findSegment(flow.Outbound, -1, 0, func(s *flow.Segment) bool { return s.HasContent() && hole.Span.Contains(s.Time) })
+	return found && len(received) == 1 && !received[0].HasContent() && received[0].Acknowledges(sent.GetControlEnd())
 }
 
 // hasPayloadFrom reports whether the current tile has bytes of direction from sequence on, so that no FIN precedes them.
