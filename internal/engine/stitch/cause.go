@@ -102,7 +102,7 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 	if t.mayHideCause(origin) || t.findRelayedAbort(origin) != origin || includesPaths && len(chain) > 1 && t.hasEqualAbort(origin) {
 		confidence *= conflictConfidence
 	}
-	if t.findOpaqueReply(origin) != nil {
+	if t.findOpaqueReply(origin) != nil || t.findPossibleAbort(origin) != nil {
 		confidence *= conflictConfidence
 	}
 	if origin.isPresumedFailure {
@@ -193,8 +193,8 @@ func (t *tree) listCandidates(chain []*node) []trace.Candidate {
 	if relayed := t.findRelayedAbort(chain[len(chain)-1]); relayed != chain[len(chain)-1] {
 		candidates = addCandidate(candidates, t.newReference(relayed), float64(reachProbability*(1-conflictConfidence)))
 	}
-	if opaque := t.findOpaqueReply(chain[len(chain)-1]); opaque != nil {
-		candidates = addCandidate(candidates, t.newReference(opaque), float64(reachProbability*(1-conflictConfidence)))
+	if passed := cmp.Or(t.findOpaqueReply(chain[len(chain)-1]), t.findPossibleAbort(chain[len(chain)-1])); passed != nil {
+		candidates = addCandidate(candidates, t.newReference(passed), float64(reachProbability*(1-conflictConfidence)))
 	}
 	return selectCandidates(candidates)
 }
