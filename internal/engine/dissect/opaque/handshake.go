@@ -1,8 +1,6 @@
 package opaque
 
 import (
-	"slices"
-
 	"golang.org/x/crypto/cryptobyte"
 
 	"kilntrace/internal/engine/dissect"
@@ -89,8 +87,8 @@ func (m *machine) readFlights(clear dissect.Extent, last, offer int) bool {
 		}
 	}
 	selected := readHello(m.responses, hello, serverHello)
-	h.cipherSuite, h.isResumption = selected.cipherSuite, slices.Contains(selected.extensions, preSharedKey)
-	h.refusesTickets = offered.isValid && !slices.Contains(offered.extensions, keyExchangeModes)
+	h.cipherSuite, h.isResumption = selected.cipherSuite, selected.hasPreSharedKey
+	h.refusesTickets = offered.isValid && !offered.hasKeyExchangeModes
 	if h.End, m.requestPadding = m.skipClientFlight(&h, hello); h.End == clear.End {
 		return false
 	}
@@ -165,9 +163,9 @@ func isClientHello(stream *dissect.Stream, position int) bool {
 
 // helloMessage is a ClientHello or a ServerHello (RFC 8446, sections 4.1.2 and 4.1.3).
 type helloMessage struct {
-	isValid     bool
-	cipherSuite uint16   // of a ServerHello
-	extensions  []uint16 // their types
+	isValid                              bool
+	cipherSuite                          uint16 // of a ServerHello
+	hasPreSharedKey, hasKeyExchangeModes bool
 }
 
 // readHello returns the message at position, which is not valid if its record is incomplete or its type is not helloType.
@@ -186,12 +184,13 @@ func readHello(stream *dissect.Stream, position int, helloType uint8) (hello hel
 	} else {
 		hello.isValid = record.ReadUint16(&hello.cipherSuite) && record.Skip(compressionSize)
 	}
-	if !hello.isValid || !record.ReadUint16LengthPrefixed(&extensions) {
+	if !hello.isValid || !record.ReadUint16LengthPrefixed(&extensions) || extensions.Empty() {
 		return helloMessage{}
 	}
 	for extension := uint16(0); extensions.ReadUint16(&extension) && extensions.ReadUint16LengthPrefixed(&skipped); {
-		hello.extensions = append(hello.extensions, extension)
+		hello.hasPreSharedKey = hello.hasPreSharedKey || extension == preSharedKey
+		hello.hasKeyExchangeModes = hello.hasKeyExchangeModes || extension == keyExchangeModes
 	}
-	hello.isValid = len(hello.extensions) > 0 && extensions.Empty()
+	hello.isValid = extensions.Empty()
 	return hello
 }
