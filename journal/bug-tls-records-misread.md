@@ -14,7 +14,7 @@ Found by an independent tester (a model) of the clients and connectors, with Nod
 ## Fix
 
 `opaque/handshake.go` reads the handshake once, before any call is listed. It follows the client's clear records through a HelloRetryRequest. The cipher suite gives the size of Finished, and so each side's padding.
-If the handshake is out of reach, or a side has joined its flight in one record, final records of 40 bytes are alerts if their sender closes within 1 s and they are two or get no response.
+If the handshake is out of reach, or a side has joined its flight in one record, final records of 40 bytes are alerts if their sender closes within 1 s and they are two. One suffices if it gets no response and the handshake is known to be of TLS 1.3.
 
 | The server's first record after the handshake | Reading |
 |---|---|
@@ -24,7 +24,7 @@ If the handshake is out of reach, or a side has joined its flight in one record,
 | None of these. | A reply with both outcomes, unless the client calls again or closes at once. |
 
 A request whose writes only the tickets separate is one call. A side that answers a `close_notify` is not the first to close.
-A command of at most 6 bytes ends its session if the server reads it and closes within 1 s, unless the client has timed out first or the previous command had the same size.
+Terminate and COM_QUIT end their session if the server closes within 1 s. Within TLS 1.3, so does a command of their size, if the server sends an alert or the client closes first within 50 ms, and the previous command had another size.
 A PROXY header and PostgreSQL's CancelRequest, two leads of the tester, are skipped by their signatures.
 
 ## Wrong guesses
@@ -33,6 +33,9 @@ A PROXY header and PostgreSQL's CancelRequest, two leads of the tester, are skip
 - I limited the replay before an unprompted burst to four earlier bursts. Four slow tickets and the handshake are five: 4 of the generated connections failed.
 - My first commit could panic on an alert in two segments, and on a sole record whose end the tap missed. Both are rows of the table test now. 60,000 generated connections with lost, cut and altered packets then gave no panic.
 - I took two padded alerts to acknowledge the same bytes. In a recording of two JDKs they cross, and a reset can replace the FIN.
+- A second tester (a model) found three regressions of my first commit, `tests/cases/batch-*`. A message of 11 bytes under TLS 1.2 has a record of 40 bytes too, and passed for a padded alert: a last reply was `aborted`, and a hung call vanished.
+  And any command of at most 6 bytes vanished if its server died within 1 s. Both rules now need positive evidence, and seven more rows fail without that.
+  The price is that the sole alert of the JDK's `SSLEngine`, long after the handshake, is a message again, as before this fix; `isUndecidable` now leaves those connections out.
 
 ## Tests
 
@@ -52,4 +55,4 @@ Two writes of one request that are over 5 ms apart, as under Nagle's algorithm, 
 ## Cost
 
 A tile with a sole first record, after which both sides are silent, waits up to `--max-activation` instead of 1 s. One with an unanswered command of at most 6 bytes, or a last record of 40 bytes, waits up to 1 s.
-If a server without tickets pauses after the first record of its first response, the reply has the time of the second. Padding to blocks, or at random, is not recognized. Processor time was not measured.
+If a server without tickets pauses after the first record of its first response, the reply has the time of the second. Padding to blocks, or at random, is not recognized. In three alternating runs on a busy machine, decoding a recording with a handshake for each call took 26 to 35% more processor time; for a long connection the difference was within the noise.

@@ -168,11 +168,48 @@ var controlConversations = map[string]struct {
 		s.sendWrite(toClient, closeNotice[:5])
 		s.sendWrite(toClient, closeNotice[5:])
 	}, "call:reply 75"},
-	"a reset answers a padded alert": {func(s *session) {
+	"a reset answers a request of the size of a padded alert": {func(s *session) {
 		s.sendRecords(90, 70)
 		s.sendWrite(toServer, paddedAlert)
 		s.sendSegment(toClient, packet.RST|packet.ACK, "")
-	}, "call:reply 75"},
+	}, "call:reply call:aborted 75"},
+	"last reply of the size of a padded alert": {func(s *session) {
+		s.sendRecords(90, 35)
+		s.closeConnection(toClient)
+	}, "call:reply 40"},
+	"hung request of the size of a padded alert": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, paddedAlert)
+		s.advanceTime(300 * millisecond)
+		s.closeConnection(toServer)
+	}, "call:reply call 75"},
+	"two last records of that size after a handshake of TLS 1.2": {func(s *session) {
+		s.sendWrite(toServer, encodeRecord(22, 300))
+		s.sendWrite(toClient, encodeRecord(22, 1200))
+		s.sendWrite(toServer, encodeRecord(22, 37)+encodeRecord(20, 1)+encodeRecord(22, 40))
+		s.sendWrite(toClient, encodeRecord(20, 1)+encodeRecord(22, 40))
+		s.advanceTime(600 * millisecond)
+		s.sendRecords(90, 35)
+		s.sendWrite(toClient, paddedAlert)
+		s.closeConnection(toClient)
+	}, "call:reply 80"},
+	"two last records of that size with the nonces of TLS 1.2": {func(s *session) {
+		s.sendRecords(90, 35)
+		s.sendWrite(toClient, paddedAlert[:12]+"\x02"+paddedAlert[13:])
+		s.closeConnection(toClient)
+	}, "call:reply 80"},
+	"the server dies after a command without an argument": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, "info\n")
+		s.advanceTime(30 * millisecond)
+		s.closeConnection(toClient)
+	}, "call:reply call:aborted 75"},
+	"the server dies after such a command within TLS": {func(s *session) {
+		s.sendRecords(90, 70)
+		s.sendWrite(toServer, encodeRecord(23, 22))
+		s.advanceTime(30 * millisecond)
+		s.closeConnection(toClient)
+	}, "call:reply call:aborted 75"},
 	"PROXY line before a handshake and a hang": {func(s *session) {
 		s.sendWrite(toServer, "PROXY TCP4 198.51.100.7 198.51.100.1 1 443\r\n")
 		s.sendTLSHandshake("", "")

@@ -47,10 +47,10 @@ func generateTLSConnection(random *rand.Rand) tlsConnection {
 }
 
 // isUndecidable reports whether the server's only record is a ticket that nothing tells from a response, or the converse. A padded
-// alert of a server whose padding is unknown is a response too, if the client closes in answer to it.
+// alert of a server whose padding is unknown is a response too, if the client closes in answer to it or the version is unknown.
 func (c *tlsConnection) isUndecidable() bool {
 	isTicketExpected := c.isResumed || c.padding[toClient] > 0 && !c.isServerFlightJoined
-	return c.padding[toClient] > 0 && c.isServerFlightJoined && c.isNoticeAwaited && c.ending != "timeout" ||
+	return c.padding[toClient] > 0 && c.isServerFlightJoined && (c.isNoticeAwaited || c.isOlderThanCapture) && c.ending != "timeout" ||
 		c.ticketCount == 1 && c.earlyTicketCount == 0 && c.answeredCount == 0 && c.ending != "close" && !isTicketExpected ||
 		c.ticketCount == 0 && c.answeredCount == 1 && c.ending == "close" && c.isResumed && c.isServerFlightJoined
 }

@@ -42,6 +42,9 @@ func (m *machine) readHandshake() {
 			var last int
 			end, last, offer = skipClearRecords(m.requests, start, offer)
 			isFound = end > start && m.readFlights(dissect.Extent{Start: start, End: end}, last, offer)
+			if contentType, _ := readRecord(m.requests, last); contentType == handshake && last != offer { // TLS 1.2, which marks its alerts
+				m.requestPadding, m.responsePadding = 0, 0
+			}
 		}
 	}
 	// The alerts of either side can show those of the other.

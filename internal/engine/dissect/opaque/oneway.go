@@ -66,16 +66,23 @@ func (m *machine) announcesClose(b burst) bool {
 	return m.precedesSlowClose(b, server.Close.Segment)
 }
 
-// precedesSlowClose reports whether the server has read the bare command b and then closed with the segment server, although not at once. It must
-// not close in answer to the client's timeout, nor have answered a command of that size just before.
+// precedesSlowClose reports whether the bare command b ends its session, although the server closes only later, with the segment server.
+// Within TLS, b must have the size of such a command, and the previous call another. Either the server sends an alert, which one that
+// dies does not, or the client closes first; but not at its timeout.
 func (m *machine) precedesSlowClose(b burst, server *flow.Segment) bool {
+	if server.Time > b.lastTime+dissect.MaxFragmentDelay {
+		return false
+	} else if contentType, _ := readRecord(m.requests, b.Start); contentType != applicationData {
+		return isSessionEnd(m.requests, b.Extent)
+	}
 	client := m.findClose(m.ToServer)
-	if server.Flags&packet.RST != 0 || getAcknowledged(server, m.requests) < b.End || server.Time > b.lastTime+dissect.MaxFragmentDelay ||
-		client != nil && client.Time > b.lastTime+minCallTimeout && client.Time < server.Time {
+	isClientFirst := client != nil && client.Time < server.Time
+	if m.measureContent(m.requests, b.Extent) != len(terminateCommand) || server.Flags&packet.RST != 0 || getAcknowledged(server, m.requests) < b.End ||
+		isClientFirst && client.Time > b.lastTime+minCallTimeout || !isClientFirst && server.Length == 0 {
 		return false
 	} else if len(m.exchanges) == 0 {
 		m.closeDemand.History = m.session.MaxPause
 		return m.handshake.End != b.Start
 	}
-	return m.measureContent(m.requests, m.exchanges[len(m.exchanges)-1].call.Extent) != m.measureContent(m.requests, b.Extent)
+	return m.measureContent(m.requests, m.exchanges[len(m.exchanges)-1].call.Extent) != len(terminateCommand)
 }

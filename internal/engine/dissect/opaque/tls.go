@@ -78,7 +78,8 @@ func (m *machine) measureContent(stream *dissect.Stream, extent dissect.Extent) 
 }
 
 // findPaddedAlerts returns the start of the padded alerts that end direction, whose padding no Finished has shown, or dissect.MaxPosition.
-// They differ from messages of their size in that their sender closes, and that they are two or get no response. It adds to m.closeDemand.
+// They differ from messages of their size in that their sender closes, and that they are two or, after a handshake of TLS 1.3, get no
+// response. It adds to m.closeDemand.
 func (m *machine) findPaddedAlerts(direction flow.Direction) int {
 	const paddedAlertSize = encryptedAlertSize + jdkPadding
 	stream, reverse := &m.session.Streams[direction], &m.session.Streams[direction.Reverse()]
@@ -91,13 +92,16 @@ func (m *machine) findPaddedAlerts(direction flow.Direction) int {
 		return dissect.MaxPosition
 	}
 	start := last
-	if previous := last - paddedAlertSize; hasAlertSize(previous) && !hasAlertSize(previous-paddedAlertSize) {
+	if previous := last - paddedAlertSize; hasAlertSize(previous) && !hasAlertSize(previous-paddedAlertSize) &&
+		!hasConsecutiveNonces(stream, previous, last) {
 		if between := (dissect.Extent{Start: m.getReceived(stream, previous), End: m.getReceived(stream, last)}); between.Start == between.End || m.isAlert(reverse, between) {
 			start = previous
 		}
 	}
 	if direction == m.ToClient && m.findNotice(m.ToServer) != nil && m.getReceived(stream, start) >= reverse.GetEnd() {
-		return start // it follows the notice of a client that awaits nothing
+		if contentType, _ := readRecord(reverse, m.findFinalAlerts(reverse)); contentType == applicationData {
+			return start // it follows the notice of a client of TLS 1.3 that awaits nothing
+		}
 	}
 	deadline, closing := stream.GetSegment(last).Time+dissect.MaxFragmentDelay, m.session.GetSender(direction).Close
 	if reset := m.session.GetSender(m.ToClient).Reset; closing == nil && direction == m.ToServer && reset != nil &&
@@ -113,6 +117,11 @@ func (m *machine) findPaddedAlerts(direction flow.Direction) int {
 	if m.handshake.End == dissect.MinPosition || m.handshake.lacksHello {
 		m.closeDemand.History = m.session.MaxPause
 	}
+	if start < last {
+		return start
+	} else if m.handshake.End == dissect.MinPosition {
+		return dissect.MaxPosition
+	}
 	response := dissect.Extent{Start: m.getReceived(stream, last), End: closing.Position}
 	if closing.Direction == direction {
 		response.End = getAcknowledged(closing.Segment, reverse)
@@ -122,8 +131,15 @@ func (m *machine) findPaddedAlerts(direction flow.Direction) int {
 			return start
 		}
 	}
-	if start == last && response.Start < response.End {
+	if response.Start < response.End {
 		return dissect.MaxPosition
 	}
 	return start
+}
+
+// hasConsecutiveNonces reports whether the records at earlier and later start with the explicit counter of AES-GCM in TLS 1.2 (RFC 5288).
+func hasConsecutiveNonces(stream *dissect.Stream, earlier, later int) bool {
+	const nonceSize = 8
+	first, second := stream.Peek(earlier+recordHeaderSize, nonceSize), stream.Peek(later+recordHeaderSize, nonceSize)
+	return min(len(first), len(second)) >= nonceSize && binary.BigEndian.Uint64(first)+1 == binary.BigEndian.Uint64(second)
 }
