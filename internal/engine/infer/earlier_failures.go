@@ -58,14 +58,12 @@ func (p *problem) countEarlierSuspects(extent *scope, suspects []int) (int, erro
 		return 0, nil
 	}
 	for _, run := range suspects {
-		root := &p.roots[run]
-		trigger, reply := p.window.Events[root.Event].Source, p.findReply(root.Event)
 		hasKnownTimeout := slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
 			label := p.labels[run][edge]
 			return label != nil && (label.Action == lattice.Expire || label.Outcome == program.Timeout) && label.Instruction.Timeout > 0
 		})
-		if !trigger.Outbound && reply != nil && reply.Failure && isOverdueReply(root.Programs[0], reply) && !hasKnownTimeout {
-			return extent.countOverdueFailures(root.Programs[0], trigger, reply.Type)
+		if root := &p.roots[run]; p.hasOverdueFailureReply(run) && !hasKnownTimeout {
+			return extent.countOverdueFailures(root.Programs[0], p.window.Events[root.Event].Source, p.findReply(root.Event).Type)
 		}
 	}
 	return 0, nil

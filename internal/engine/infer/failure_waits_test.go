@@ -166,21 +166,31 @@ func TestSpreadOfNineWaitsIsRarelyHalved(t *testing.T) {
 	}
 }
 
-// The hidden lock hangs, and the front gives up after 200 ms. Most windows hold one request, or none.
+// The hidden lock hangs, and the front gives up after 200 ms. Most windows hold one group of requests, or none. A pause of the
+// silent host fits a group of two.
 func TestSparseTimeoutsShowAHungHiddenCallee(t *testing.T) {
 	t.Parallel()
+	expectSparseTimeouts(t, 190*time.Millisecond, 800_000, 0)
+	expectSparseTimeouts(t, 30*time.Millisecond, 300_000, 0, 40_000)
+}
+
+// expectSparseTimeouts adds a group about every interval, with a request at each of offsets, both in microseconds. longestDelay is that of the model.
+func expectSparseTimeouts(t *testing.T, longestDelay time.Duration, interval int64, offsets ...int64) {
+	t.Helper()
 	h := newMinedHost(t, func(m *model.Model) {
 		exit := newExitStep(newDecision(false, "Free", 0, 400))
 		exit.Branches[1][0].Delay = nil // as the learner adds it, and like any delay of the model
 		m.Rules[0].Steps = slices.Insert(m.Rules[0].Steps, 1, exit)
-		slow := model.Step{Operation: model.Reply, Name: "Moved", Message: "Moved", Delay: programtest.NewHistogram(190 * time.Millisecond)}
+		slow := model.Step{Operation: model.Reply, Name: "Moved", Message: "Moved", Delay: programtest.NewHistogram(longestDelay)}
 		m.Rules = append(m.Rules, model.Rule{Class: "Point", Trigger: "Move", Steps: []model.Step{slow}})
 	})
 	var failures []*wire.Event
-	for start, random := int64(0), rand.New(rand.NewPCG(1, 1)); start < 12_000_000; start += 700_000 + random.Int64N(200_000) {
-		failures = append(failures, h.addEvent(start+200_600, refused, h.addEvent(start, request, nil, 7)))
+	for start, random := int64(0), rand.New(rand.NewPCG(1, 1)); start < 12_000_000; start += interval - interval/8 + random.Int64N(interval/4) {
+		for _, offset := range offsets {
+			failures = append(failures, h.addEvent(start+offset+200_600, refused, h.addEvent(start+offset, request, nil, 7)))
+		}
 	}
-	for index, failure := range failures[3:] {
+	for index, failure := range failures[3*len(offsets):] {
 		if run, origin := h.findOrigin(t, failure); origin.Type != check || !origin.TimedOut {
 			t.Errorf("request %d has the run %q, expected the timeout of Check", index, h.formatRun(run))
 		}

@@ -141,7 +141,7 @@ func (p *problem) listStallSuspects() (suspects []int) {
 		path := p.assignment.Lattices[run].Path
 		hasUnsent := slices.ContainsFunc(path, func(edge int32) bool { return isUnsent(p.labels[run][edge]) })
 		isBlocked := len(p.window.Blocks) > 0 && hasUnsent
-		if hasUnsent && !isBlocked || slices.ContainsFunc(path, func(edge int32) bool {
+		if hasUnsent && !isBlocked || !isBlocked && p.hasOverdueFailureReply(run) && !p.hasRequest(run) || slices.ContainsFunc(path, func(edge int32) bool {
 			label := p.labels[run][edge]
 			return label != nil && (p.isImplausibleStep(label) || label.HasUnusualCode || p.isOverdueFailure(run, label) ||
 				!isBlocked && label.Action == lattice.Expire && label.Instruction.Timeout > 0)
@@ -150,6 +150,13 @@ func (p *problem) listStallSuspects() (suspects []int) {
 		}
 	}
 	return suspects
+}
+
+// hasOverdueFailureReply reports whether the reply of run is a failure, and far later than usual. On an idle host a pause fits any such wait.
+func (p *problem) hasOverdueFailureReply(run int) bool {
+	root := &p.roots[run]
+	reply := p.findReply(root.Event)
+	return reply != nil && reply.Outbound && reply.Failure && isOverdueReply(root.Programs[0], reply)
 }
 
 // isOverdueFailure reports whether label is a captured failure that follows the previous packet of run far later than its handler usually
