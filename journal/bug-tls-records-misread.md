@@ -47,10 +47,14 @@ I also recorded 44 calls, 4 of them hung, for each of 20 pairs: Node.js, the JDK
 Before the fix at least 16 pairs had an invented or lost step, or a ticket as a reply; now none has. With 3% of the packets removed from each tap, no outcome was wrong, but one of the 880 calls had its ticket as its reply, since both taps had missed a ChangeCipherSpec, and three were absent from the steps.
 Three of the recordings are in `TestLaterCaptureOfARealClientGivesTheSameOutcomesOrADoubt`. It excuses the first 120 ms of a cut JDK recording instead of 20 ms, since such a handshake takes that long.
 The control of `tls-tickets-after-request-are-reply` failed in 2 of 5 runs at a load average of 75. The capture that was kept is decoded correctly; one call came 35 ms after its trigger, against 0.5 ms in the profile, and the solver left it unmodeled at 0.5.
+At load averages over 100, that case and the Java case failed alike in 5 runs. The three captures that were kept have exactly the programs' calls and replies.
 
 ## Not fixed
 
 Two writes of one request that are over 5 ms apart, as under Nagle's algorithm, give the packets of two pipelined commands. They stay two calls that share a reply, with both outcomes.
+
+The second tester also found that a caller which times out within a slow response is blamed (`opaque-slow-response`), as before this fix: the first burst is the whole reply. No fix was attempted.
+One would set `BodyDelay` and `IsBodyUnfinished` as `http1` does, but a response has no length here, so the tile of every reply would await the next call or the close.
 
 ## Cost
 

@@ -49,6 +49,28 @@ func TestMultiplexedOpaqueCallsToAHungServerStayApart(t *testing.T) {
 	testutil.ExpectFailure(t, "opaque-multiplexing", func(t testing.TB) { checkExchangeText(t, result, expected) })
 }
 
+// The server sends rows every 20 ms, and the client closes at its timeout while they still arrive.
+func TestOpaqueResponseThatItsCallerAbandonsIsUnfinished(t *testing.T) {
+	result := decodeConversation(t, opaquePort, func(s *session) {
+		s.sendWrite(toServer, strings.Repeat("q", 90))
+		for range 15 {
+			s.sendWrite(toClient, strings.Repeat("r", 200))
+			s.advanceTime(20 * millisecond)
+		}
+		s.sendSegment(toServer, packet.FIN|packet.ACK, "")
+		s.sendSegment(toClient, packet.ACK|packet.PSH, strings.Repeat("r", 200))
+		s.sendSegment(toServer, packet.RST, "")
+	})
+	isFinished := func(event wire.Event) bool {
+		return event.Kind == wire.KindReply && !event.IsBodyUnfinished && !event.IsDiscarded
+	}
+	testutil.ExpectFailure(t, "opaque-slow-response", func(t testing.TB) {
+		if slices.ContainsFunc(result.Events, isFinished) {
+			t.Error("the call has a finished reply, expected none or an unfinished one")
+		}
+	})
+}
+
 // The captures are those of a server without tickets whose client has its reply and keeps the connection.
 func TestSoleTicketOfAnUnknownServerIsNoReply(t *testing.T) {
 	decodeHang := func(ticketCount int) Tap {
