@@ -181,11 +181,34 @@ func (f *fault) countCalls(component string, span timeline.Range) (callCount int
 	return callCount
 }
 
+// occupies reports whether the component of waiting calls into f at a like rate in each third of that, for a share of the requests that it completes meanwhile.
+// One with few workers waits for f all the time, but makes few calls, however many requests fail in its queue.
+func (f *fault) occupies(waiting *fault) bool {
+	span, component := waiting.hostSpan, waiting.suspect.component
+	var counts [3]int64 // twice the calls
+	for _, symptom := range f.byCaller[component] {
+		for _, time := range [...]int64{symptom.FirstTime, symptom.LastTime} {
+			if span.Contains(time) {
+				counts[int64(len(counts))*(time-span.Start)/(span.End-span.Start)] += symptom.RequestCount
+			}
+		}
+	}
+	if least := slices.Min(counts[:]); least == 0 || minCallShare*least < slices.Max(counts[:]) {
+		return false
+	}
+	var replyCount int64
+	inner := waiting.getInnerIntervals()
+	for _, work := range waiting.suspect.iterateWork(inner.Start, inner.End) {
+		replyCount += work.ReplyCount
+	}
+	return !inner.IsEmpty() && minCallShare*f.countCalls(component, span) >= replyCount
+}
+
 // mayDelay reports whether f lasts throughout waiting, and the component of that calls into f meanwhile.
 func (f *fault) mayDelay(waiting *fault) bool {
 	span, component := waiting.hostSpan, waiting.suspect.component
 	return waiting.category == silenceCategory && component != "" && span.Start >= f.span.Start-spanTolerance && span.End <= f.span.End+2*maxPause &&
-		minCallShare*f.countCalls(component, span) >= waiting.requestCount
+		(minCallShare*f.countCalls(component, span) >= waiting.requestCount || f.occupies(waiting))
 }
 
 // delays is mayDelay, unless the calls speak for a fault of the component's own. One that has hung makes them only once it resumes, and one
@@ -197,7 +220,8 @@ func (f *fault) delays(waiting *fault) bool {
 	span, component := waiting.hostSpan, waiting.suspect.component
 	length := span.End - span.Start
 	firstHalf, later := timeline.Range{Start: span.Start, End: span.Start + length/2}, timeline.Range{Start: span.End + maxPause, End: span.End + maxPause + length}
-	return 2*minCallShare*f.countCalls(component, firstHalf) >= waiting.requestCount && 2*f.countCalls(component, later) < f.countCalls(component, span)
+	return (2*minCallShare*f.countCalls(component, firstHalf) >= waiting.requestCount || f.occupies(waiting)) &&
+		2*f.countCalls(component, later) < f.countCalls(component, span)
 }
 
 // mayMeetByUnseenCall reports whether calls of the host of f can have met other, and no capture of that host shows whether they did.

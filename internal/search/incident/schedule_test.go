@@ -231,6 +231,15 @@ func TestRelatedFaults(t *testing.T) {
 			slices.Concat(setCaller(makeSeries(index.NoReply, "h", "a", "c", 10, 20, 30), "caller"), makeSeries(index.NoReply, "a", "b", "caller", 11, 20, 30)),
 			[]string{"slow h at 10: 570, follows 0, confident true"},
 		},
+		"a queue before one worker": {
+			slices.Concat(setCaller(makeSeries(index.NoReply, "h", "a", "c", 10, 20, 5), "caller"), makeSeries(index.NoReply, "a", "b", "caller", 10, 20, 100)),
+			[]string{"slow h at 10: 1050, follows 0, confident true"},
+		},
+		"a hang between a few calls into another fault": {
+			slices.Concat(makeSeries(index.NoReply, "h", "e", "c", 10, 20, 30), setCaller(makeSeries(index.NoReply, "h", "a", "c", 10, 11, 5), "caller"),
+				setCaller(makeSeries(index.NoReply, "h", "a", "c", 19, 20, 5), "caller"), makeSeries(index.NoReply, "a", "b", "caller", 10, 20, 100)),
+			[]string{"slow a at 10: 1000, follows 0, confident true", "slow h at 10: 310, follows 0, confident true"},
+		},
 		"a queue on a host whose clock is ahead": {
 			slices.Concat(setCaller(makeSeries(index.NoReply, "h", "a", "c", 12, 22, 30), "caller"), skewedQueue),
 			[]string{"slow h at 12: 600, follows 0, confident true"},
@@ -327,6 +336,21 @@ func TestBlockedFlowsOfOneSenderNameIt(t *testing.T) {
 		}
 		if incidents := site.groupSymptoms(c.symptoms); len(incidents) != 1 || incidents[0].Host != c.expected {
 			t.Errorf("%s: the incidents are %+v, expected one of %s", name, incidents, c.expected)
+		}
+	}
+}
+
+func TestFailuresThatARelayWithoutRunsPassesOnAreUsual(t *testing.T) {
+	for refusalCount, expected := range map[int64]int{20: 0, 150: 1} {
+		symptoms := makeSeries(index.Refusal, "dead", "", "relay", 40, 60, refusalCount)
+		site := newMinuteSite(symptoms)
+		site.GetProfiledShares = func(string) index.ProfiledShares { return index.ProfiledShares{Failure: 0.05} }
+		for _, symptom := range symptoms {
+			work := site.findWork("dead", "relay", symptom.FirstTime)
+			work.UnresolvedCount = work.ReplyCount
+		}
+		if incidents := site.groupSymptoms(symptoms); len(incidents) != expected {
+			t.Errorf("%d failures of 200 replies a second give the incidents %q, expected %d", refusalCount, describeIncidents(incidents), expected)
 		}
 	}
 }

@@ -31,8 +31,11 @@ func computeOdds(work index.Work, extraCount int64) float64 {
 }
 
 // computeUsualRefusals returns the number of refusals that usualOdds allow beside the work of one interval. So does the profile's
-// share, whatever other traffic the window has.
+// share, whatever other traffic the window has. Without its runs, the usual failures of its callees pass for its own too.
 func (s *suspect) computeUsualRefusals(work index.Work, usualOdds float64) float64 {
+	if work.IsUnresolved() {
+		usualOdds = max(usualOdds, min(s.site.GetProfiledShares(s.component).Failure, 1.0/unusualFactor))
+	}
 	return max(unusualFactor*usualOdds*float64(countNonRefusals(work)), profileFactor*s.profiledOdds*float64(work.ReplyCount-work.RefusalCount))
 }
 
@@ -105,7 +108,9 @@ func (s *suspect) addUsualIntervals(usual index.Work) index.Work {
 	for _, symptom := range s.symptoms {
 		if block := int64(index.BlockAt(symptom.FirstTime)); block != previous {
 			for _, work := range s.iterateWork(block*index.IntervalsPerBlock, (block+1)*index.IntervalsPerBlock) {
-				intervals = append(intervals, work)
+				if !work.IsUnresolved() {
+					intervals = append(intervals, work)
+				}
 			}
 			previous = block
 		}

@@ -16,15 +16,19 @@ type program struct {
 }
 
 // profiledCalls counts the calls to one class in the profile.
-type profiledCalls struct{ count, timeoutCount, abortCount int }
+type profiledCalls struct{ count, timeoutCount, abortCount, failureCount int }
 
-func (c *profiledCalls) addOutcomes(outcomes []model.Outcome) {
+func (c *profiledCalls) addOutcomes(m *model.Model, outcomes []model.Outcome) {
 	for _, outcome := range outcomes {
 		switch c.count += outcome.Count; outcome.Reply {
 		case model.TimeoutOutcome:
 			c.timeoutCount += outcome.Count
 		case model.AbortedOutcome:
 			c.abortCount += outcome.Count
+		default:
+			if isFailureOutcome(m, outcome.Reply) {
+				c.failureCount += outcome.Count
+			}
 		}
 	}
 }
@@ -48,7 +52,7 @@ func (r *Rules) describePrograms() {
 		for step := range model.WalkSteps(rule.Steps) {
 			if step.To != "" {
 				calls := r.classCalls[step.To]
-				calls.addOutcomes(step.Outcomes)
+				calls.addOutcomes(m, step.Outcomes)
 				described.receiverClasses[step.To], r.classCalls[step.To] = true, calls
 			}
 		}
@@ -131,8 +135,9 @@ func (r *Rules) MayCall(from, to deployment.HostIndex) bool {
 
 // ProfiledShares is how often the profile has each sign for a component.
 type ProfiledShares struct {
-	// Refusal is the failures of its own that its program sent for each activation. NoReply and Abort are shares of the calls to its class.
+	// Refusal is the failures of its own that its program sent for each activation. The others are shares of the calls to its class.
 	Refusal, NoReply, Abort float64
+	Failure                 float64 // the failure replies of any origin
 }
 
 // GetProfiledShares returns those of component.
@@ -141,5 +146,6 @@ func (r *Rules) GetProfiledShares(component deployment.ComponentIndex) ProfiledS
 	divide := func(count, total int) float64 { return float64(count) / float64(max(1, total)) }
 	return ProfiledShares{
 		divide(described.failureCount, described.activationCount), divide(calls.timeoutCount, calls.count), divide(calls.abortCount, calls.count),
+		divide(calls.failureCount, calls.count),
 	}
 }

@@ -51,11 +51,17 @@ type Work struct {
 	IndirectCount int64
 	// RefusalCount counts the requests that the component has refused, also if they are too few for a Symptom.
 	RefusalCount int64
+	// UnresolvedCount is the part of ReplyCount and IndirectCount of a component from time in which the index lacks the runs of its tapped host.
+	UnresolvedCount int64
 }
+
+// IsUnresolved reports whether the index lacks the runs of most of w. RefusalCount then omits the failures that no caller has passed on, and
+// includes those that the component has only passed on.
+func (w Work) IsUnresolved() bool { return 2*w.UnresolvedCount > w.ReplyCount+w.IndirectCount }
 
 // Add merges other into w.
 func (w *Work) Add(other Work) {
-	*w = Work{w.ReplyCount + other.ReplyCount, w.IndirectCount + other.IndirectCount, w.RefusalCount + other.RefusalCount}
+	*w = Work{w.ReplyCount + other.ReplyCount, w.IndirectCount + other.IndirectCount, w.RefusalCount + other.RefusalCount, w.UnresolvedCount + other.UnresolvedCount}
 }
 
 // WorkSeries is the work in each interval of a block.
@@ -139,6 +145,7 @@ type workCounter struct {
 	sent, received       map[Replier]*[IntervalsPerBlock]int64
 	messages, roundTrips [][IntervalsPerBlock]int64 // by host
 	refusals             map[Replier]*[IntervalsPerBlock]int64
+	lacksRuns            [][IntervalsPerBlock]bool // by host
 }
 
 func addCount(counts map[Replier]*[IntervalsPerBlock]int64, replier Replier, interval, count int64) {
@@ -159,7 +166,7 @@ func getCount(counts map[Replier]*[IntervalsPerBlock]int64, replier Replier) [In
 func (r *rollup) countWork(known tapFindingIndex) *workCounter {
 	c := &workCounter{
 		rules: r.rules, sent: map[Replier]*[IntervalsPerBlock]int64{}, received: map[Replier]*[IntervalsPerBlock]int64{},
-		refusals: map[Replier]*[IntervalsPerBlock]int64{},
+		refusals: map[Replier]*[IntervalsPerBlock]int64{}, lacksRuns: make([][IntervalsPerBlock]bool, len(r.histories)),
 		messages: make([][IntervalsPerBlock]int64, len(r.histories)), roundTrips: make([][IntervalsPerBlock]int64, len(r.histories)),
 	}
 	span := r.block.Range()
@@ -176,6 +183,10 @@ func (r *rollup) countWork(known tapFindingIndex) *workCounter {
 			for offset := range intervalsPerSlot {
 				interval := int64(slot)*intervalsPerSlot + offset
 				c.messages[history.host][interval] = entry.Intervals[offset].MessageCount
+				c.lacksRuns[history.host][interval] = slices.ContainsFunc(entry.Missing, func(missing timeline.Missing) bool {
+					return missing.Host == history.name && missing.Contains(span.Start+interval*SymptomLength+SymptomLength/2) &&
+						missing.Reason != timeline.ClockSkew && missing.Reason != timeline.NotUnderstood
+				})
 				for _, replies := range entry.Replies {
 					c.addReplies(history.host, replies.replyFlow, interval, replies.Counts[offset])
 				}
@@ -237,6 +248,9 @@ func (c *workCounter) getSeries(replier Replier) (series WorkSeries) {
 		if series[interval].RefusalCount = refusals[interval]; hasIndirectWork {
 			series[interval].IndirectCount = max(0, c.messages[replier.Host][interval]-2*series[interval].ReplyCount)
 		}
+		if replier.Host != deployment.UnknownHost && c.lacksRuns[replier.Host][interval] {
+			series[interval].UnresolvedCount = series[interval].ReplyCount + series[interval].IndirectCount
+		}
 	}
 	return series
 }
@@ -277,7 +291,7 @@ func (c *workCounter) summarizeWork(symptoms []Symptom) (suspects []SuspectWork,
 
 func appendWork(buffer []byte, work ...Work) []byte {
 	for _, counts := range work {
-		buffer = appendIntegers(buffer, counts.ReplyCount, counts.IndirectCount, counts.RefusalCount)
+		buffer = appendIntegers(buffer, counts.ReplyCount, counts.IndirectCount, counts.RefusalCount, counts.UnresolvedCount)
 	}
 	return buffer
 }
@@ -286,7 +300,9 @@ func (d *decoder) readReplier(limits *dimensions) Replier {
 	return Replier{deployment.HostIndex(d.readIndex(limits.hostCount)), deployment.ComponentIndex(d.readIndex(limits.componentCount))}
 }
 
-func (d *decoder) readWork() Work { return Work{d.ReadSigned(), d.ReadSigned(), d.ReadSigned()} }
+func (d *decoder) readWork() Work {
+	return Work{d.ReadSigned(), d.ReadSigned(), d.ReadSigned(), d.ReadSigned()}
+}
 
 func encodeWork(suspects []SuspectWork, totals []Work) []byte {
 	section := appendIntegers(nil, int64(len(suspects)))
@@ -296,8 +312,8 @@ func encodeWork(suspects []SuspectWork, totals []Work) []byte {
 	return appendWork(section, totals...)
 }
 
-// decodeWork returns the work in a section of block, and the totals of the components that are no suspects there. The counts of an interval
-// at an end of span are reduced to its share of that.
+// decodeWork returns the work in a section of block, and the totals of the components that are no suspects there and have their runs.
+// The counts of an interval at an end of span are reduced to its share of that.
 func decodeWork(section []byte, block Block, span timeline.Range, limits *dimensions) (work BlockWork, usual []Work, err error) {
 	d := decoder{varint.NewReader(section)}
 	work = BlockWork{Block: block, Active: make([]byte, (limits.componentCount+limits.hostCount+3)/4)}
@@ -309,7 +325,7 @@ func decodeWork(section []byte, block Block, span timeline.Range, limits *dimens
 			scale := func(count int64) int64 {
 				return (count*max(0, overlap.End-overlap.Start) + SymptomLength - 1) / SymptomLength
 			}
-			suspect.Series[interval] = Work{scale(counts.ReplyCount), scale(counts.IndirectCount), scale(counts.RefusalCount)}
+			suspect.Series[interval] = Work{scale(counts.ReplyCount), scale(counts.IndirectCount), scale(counts.RefusalCount), scale(counts.UnresolvedCount)}
 		}
 		work.Suspects = append(work.Suspects, suspect)
 	}
@@ -317,7 +333,7 @@ func decodeWork(section []byte, block Block, span timeline.Range, limits *dimens
 	for position := 0; position < limits.componentCount+limits.hostCount && d.Len() > 0; position++ {
 		total := d.readWork()
 		work.Active[position/4] |= byte(convertFlag(total.ReplyCount > 0)|convertFlag(total.IndirectCount > 0)<<1) << (position % 4 * 2)
-		if position < len(usual) {
+		if position < len(usual) && !total.IsUnresolved() {
 			usual[position] = total
 		}
 	}
