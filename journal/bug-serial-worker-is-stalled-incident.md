@@ -12,6 +12,11 @@ No packet shows when a caller gives up a call on a shared connection, so its sha
 | "throughout" | result on the 222 faults of `bug-undelivered-calls-blame-the-callee.md` |
 |---|---|
 | Any call in each third of the silence | Two real hangs were absorbed as waiting. |
-| Each third has at least a quarter of the calls of the busiest | No fault is lost. |
+| Each third has a quarter of the calls of the busiest, counted at the ends of each symptom | No fault is lost, but the case failed 2 of 8 runs. |
+| The same, with the calls of a symptom spread over its time | Chosen. No fault is lost. |
 
-**Tests.** `tests/cases/engine-serial-worker-is-stalled-incident`, and two cases of `TestRelatedFaults`. A silence of under about 3 s, or a timeout of over a third of it, is not covered.
+**Still open.** A silence of under about 3 s, or a timeout of over a third of it, is not covered. Nor is a backlog that outlasts the callee's fault by 2 s.
+At a load of 170 on 32 cores the case failed 7 of 8 runs; in the three examined, the service's timeouts went on for seconds after the pause, or its calls came unevenly. It therefore stays an allowed failure.
+Naming the caller of the calls that no rule explains gave 5 of 6 at a load of 120, which shows no gain, and was removed.
+
+**Tests.** Two cases of `TestRelatedFaults`, and `tests/cases/engine-serial-worker-is-stalled-incident`.

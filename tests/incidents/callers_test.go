@@ -118,6 +118,20 @@ func TestIncidentOfCallsThatTheCallerEndsOrOmits(t *testing.T) {
 				j.sendReply(j.outer, deadline, "ServerError")
 			}
 		}, []string{"app-2 stalled 120"}},
+		"a pool of one connection, whose call has no timeout": {func(j *journey, position int) {
+			if position == 0 {
+				j.completeCall(delay, faultEnd-faultStart)
+			} else {
+				j.sendReply(j.outer, delay, "ServerError")
+			}
+		}, []string{"app-2 stalled 120"}},
+		"a gateway that fails by itself for longer than one slow call": {func(j *journey, position int) {
+			if position == 0 {
+				j.completeCall(delay, 2*time.Second)
+			} else {
+				j.sendReply(j.outer, delay, "ServerError")
+			}
+		}, []string{"app-1 failing 119"}},
 		"an open circuit breaker": {func(j *journey, position int) {
 			if position < 5 {
 				j.site.RefuseConnection(j.start+delay, journeytest.Timetable)

@@ -27,22 +27,6 @@ func TestRequestWhoseEventsMeetAFaultCountsOnce(t *testing.T) {
 	})
 }
 
-func TestHungServerBehindOneConnectionIsTheIncident(t *testing.T) {
-	t.Parallel()
-	incidents := listSiteIncidents(t, journeytest.NewSite(t, journeytest.HTTP, serviceTime, siteLength), func(j *journey, position int) {
-		if position == 0 {
-			j.completeCall(journeytest.GatewayDelay, faultEnd-faultStart)
-		} else {
-			j.sendReply(j.outer, journeytest.GatewayDelay, "ServerError")
-		}
-	})
-	testutil.ExpectFailure(t, "incident-grouping", func(t testing.TB) {
-		if len(incidents) != 1 || incidents[0].Host != "app-2" {
-			t.Errorf("the incidents are %q, expected one of app-2", describeIncidents(incidents))
-		}
-	})
-}
-
 // The gateway calls two services in parallel. One call times out after 100 ms, and the other is answered after 300 ms.
 func TestTimingOfAFailedRequestHasItsFailedCall(t *testing.T) {
 	newStep := func(id, parent, kind, from, to string, at time.Duration, after ...string) trace.Step {

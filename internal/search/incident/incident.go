@@ -140,6 +140,15 @@ type Site struct {
 // if ctx ends.
 func Group(ctx context.Context, symptoms []*Symptom, site *Site) ([]Incident, error) {
 	slices.SortFunc(symptoms, compareSymptoms)
+	var failed, pending []*Symptom
+	for _, symptom := range symptoms {
+		if symptom.IsPending {
+			pending = append(pending, symptom)
+		} else {
+			failed = append(failed, symptom)
+		}
+	}
+	symptoms = failed
 	attributeIgnoredHandshakes(symptoms, site)
 	suspects := listSuspects(symptoms, site)
 	if attributeUndeliveredCalls(suspects) {
@@ -148,7 +157,7 @@ func Group(ctx context.Context, symptoms []*Symptom, site *Site) ([]Incident, er
 	if attributeToSenders(suspects, site) {
 		suspects = listSuspects(symptoms, site)
 	}
-	faults, err := findFaults(ctx, suspects)
+	faults, err := findFaults(ctx, suspects, listSuspects(pending, site))
 	if err != nil {
 		return nil, err
 	}

@@ -66,6 +66,28 @@ func attributeIgnoredHandshakes(symptoms []*Symptom, site *Site) {
 	}
 }
 
+// removeOverflowingHandshakes removes each fault of a path that has only pending handshakes, while far more calls of the same callers are
+// late at a component of that host which still answers. Its accept queue has then dropped those SYNs too, and its fault explains them.
+func removeOverflowingHandshakes(candidates []*fault) []*fault {
+	slow := map[string]faultIndex{} // by host
+	for _, f := range candidates {
+		if f.category == silenceCategory && !f.isSilent(func(work index.Work) int64 { return work.ReplyCount }) {
+			if slow[f.suspect.host] == nil {
+				slow[f.suspect.host] = faultIndex{}
+			}
+			slow[f.suspect.host].addFault(f, f.span)
+		}
+	}
+	return slices.DeleteFunc(candidates, func(f *fault) bool {
+		return f.category == pathCategory && slices.ContainsFunc(slow[f.suspect.host].listNear(f.span.Start), func(other *fault) bool {
+			return minCallShare*f.requestCount <= other.requestCount && !slices.ContainsFunc(f.symptoms, func(symptom *Symptom) bool {
+				return symptom.Sign != index.PendingHandshake || !other.findReach().Contains(symptom.Start) ||
+					symptom.CallerNames[0] != "" && other.byCaller[symptom.CallerNames[0]] == nil
+			})
+		})
+	})
+}
+
 // callSeries is the symptoms of the calls of one component to one suspect, in the order of their findings.
 type callSeries struct {
 	callee   *suspect
@@ -95,7 +117,9 @@ func absorbSuspendedCallers(faults []*fault, suspects []*suspect) []*fault {
 			}
 		}
 	}
+	byCallee := map[suspectKey][]*fault{}
 	for _, f := range faults {
+		byCallee[f.suspect.suspectKey] = append(byCallee[f.suspect.suspectKey], f)
 		for _, symptom := range slices.Concat(f.symptoms, f.consequences) {
 			owners[symptom] = f
 		}
@@ -108,10 +132,16 @@ func absorbSuspendedCallers(faults []*fault, suspects []*suspect) []*fault {
 				continue
 			}
 			cause := findOwner(failed, owners)
+			if cause == nil && failed[0].IsPending { // other callers can have timed out, or be suspended too
+				position := slices.IndexFunc(byCallee[series.callee.suspectKey], func(other *fault) bool { return other.span.Widen(maxPause).Overlaps(failing.span) })
+				if position >= 0 {
+					cause = byCallee[series.callee.suspectKey][position]
+				}
+			}
 			if cause == nil {
 				cause = newFault(series.callee)
 				cause.addSymptoms(slices.SortedFunc(slices.Values(failed), compareSymptoms)...)
-				added = append(added, cause)
+				added, byCallee[series.callee.suspectKey] = append(added, cause), append(byCallee[series.callee.suspectKey], cause)
 				for _, symptom := range failed {
 					owners[symptom] = cause
 				}
@@ -136,11 +166,29 @@ func (c callSeries) listSuspendingCalls(failing *fault) []*Symptom {
 	if failing.category != refusalCategory || !(&fault{suspect: c.callee, span: span}).isSilent(c.callee.countSuccesses) {
 		return nil
 	}
+	if c.symptoms[0].IsPending {
+		return c.listBlockingCalls(failing)
+	}
 	failed := c.callee.listFinalFailures(c.symptoms[:searchFinding(c.symptoms, span.End)], span.Start)
 	if failed == nil || failed[0].Start < span.Start-maxRecurrence || failed[0].Start > span.Start+spanTolerance {
 		return nil
 	}
 	return failed
+}
+
+// listBlockingCalls returns the pending calls of c that start just before failing, and end only with it. It returns nil if that is too short
+// to show that their callee is silent.
+func (c callSeries) listBlockingCalls(failing *fault) (blocking []*Symptom) {
+	if failing.getInnerIntervals().IsEmpty() {
+		return nil
+	}
+	span := failing.span
+	for _, symptom := range c.symptoms[searchFinding(c.symptoms, span.Start-maxRecurrence):searchFinding(c.symptoms, span.Start+spanTolerance)] {
+		if symptom.OpenCount > 0 || symptom.End > span.End-spanTolerance && (failing.isOpen || symptom.End < span.End+maxRecurrence) {
+			blocking = append(blocking, symptom)
+		}
+	}
+	return blocking
 }
 
 // findOwner returns the fault of the first of symptoms that belongs to one, or nil.

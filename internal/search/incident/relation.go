@@ -44,14 +44,15 @@ func indexFaults(faults []*fault) faultIndex {
 }
 
 // findFaults returns the faults of suspects that are incidents, in the order of their starts. It accepts the strongest first, and each takes
-// the symptoms that it explains.
-func findFaults(ctx context.Context, suspects []*suspect) (accepted []*fault, err error) {
+// the symptoms that it explains. awaited are the suspects of the pending calls.
+func findFaults(ctx context.Context, suspects, awaited []*suspect) (accepted []*fault, err error) {
 	var candidates []*fault
 	for _, s := range suspects {
 		if candidates = append(candidates, s.findFaults(s.symptoms)...); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
+	candidates = removeOverflowingHandshakes(candidates)
 	// Both ends of a blocked flow can blame each other. The faulty one has more such peers.
 	peerCounts := map[*fault]int{}
 	for _, candidate := range candidates {
@@ -103,7 +104,7 @@ func findFaults(ctx context.Context, suspects []*suspect) (accepted []*fault, er
 			}
 		}
 	}
-	return mergeSimultaneous(absorbWaitingCallers(absorbSuspendedCallers(accepted, suspects))), ctx.Err()
+	return mergeSimultaneous(absorbWaitingCallers(absorbSuspendedCallers(accepted, slices.Concat(suspects, awaited)))), ctx.Err()
 }
 
 // findReach returns the time in which a symptom that f explains can start. One that starts before f has another cause.
@@ -171,8 +172,12 @@ func absorbWaitingCallers(faults []*fault) []*fault {
 const minCallShare = 4
 
 // countCalls estimates how many calls of component have met f in span.
-func (f *fault) countCalls(component string, span timeline.Range) (callCount int64) {
-	for _, symptom := range f.byCaller[component] {
+func (f *fault) countCalls(component string, span timeline.Range) int64 {
+	return countCallsIn(f.byCaller[component], span)
+}
+
+func countCallsIn(symptoms []*Symptom, span timeline.Range) (callCount int64) {
+	for _, symptom := range symptoms {
 		calls := timeline.Range{Start: symptom.FirstTime, End: symptom.LastTime + 1}
 		if overlap := min(calls.End, span.End) - max(calls.Start, span.Start); overlap > 0 {
 			callCount += symptom.RequestCount * overlap / (calls.End - calls.Start)
@@ -185,13 +190,12 @@ func (f *fault) countCalls(component string, span timeline.Range) (callCount int
 // One with few workers waits for f all the time, but makes few calls, however many requests fail in its queue.
 func (f *fault) occupies(waiting *fault) bool {
 	span, component := waiting.hostSpan, waiting.suspect.component
-	var counts [3]int64 // twice the calls
-	for _, symptom := range f.byCaller[component] {
-		for _, time := range [...]int64{symptom.FirstTime, symptom.LastTime} {
-			if span.Contains(time) {
-				counts[int64(len(counts))*(time-span.Start)/(span.End-span.Start)] += symptom.RequestCount
-			}
-		}
+	calls := slices.DeleteFunc(slices.Clone(f.byCaller[component]), func(symptom *Symptom) bool {
+		return symptom.LastTime-symptom.FirstTime > index.SymptomLength // it is joined, and can hide a pause
+	})
+	var counts [3]int64
+	for part, length := int64(0), (span.End-span.Start)/3; part < 3; part++ {
+		counts[part] = countCallsIn(calls, timeline.Range{Start: span.Start + part*length, End: span.Start + (part+1)*length})
 	}
 	if least := slices.Min(counts[:]); least == 0 || minCallShare*least < slices.Max(counts[:]) {
 		return false

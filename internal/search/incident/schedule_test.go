@@ -354,3 +354,35 @@ func TestFailuresThatARelayWithoutRunsPassesOnAreUsual(t *testing.T) {
 		}
 	}
 }
+
+func TestPendingHandshakesOfASlowComponentAreNoFaultOfItsPath(t *testing.T) {
+	for caller, expected := range map[string]Kind{"caller": Slow, "other": LinkInterrupted} {
+		site := newTestSite(timeline.Range{Start: origin, End: origin + 60*second})
+		for interval := range int64(60) {
+			site.addWork("h", "c", origin+interval*second, 10, 0)
+			site.addWork("h", "", origin+interval*second, 30, 0)
+		}
+		incidents := site.groupSymptoms(slices.Concat(setCaller(makeSeries(index.NoReply, "h", "a", "c", 10, 20, 20), "caller"),
+			setCaller(makeSeries(index.PendingHandshake, "h", "a", "", 11, 19, 2), caller)))
+		if len(incidents) != 1 || incidents[0].Kind != expected || incidents[0].FailedRequests != 216 {
+			t.Errorf("the handshakes of %s give the incidents %q, expected one that is %s", caller, describeIncidents(incidents), expected)
+		}
+	}
+}
+
+func TestRecurringBriefStallsAreAnIncidentOnlyAboveTheOrdinaryShare(t *testing.T) {
+	for requestCount, expected := range map[int64]int{25: 0, 100: 1} {
+		site := newTestSite(timeline.Range{Start: origin, End: origin + 60*second})
+		var symptoms []*Symptom
+		for interval := range int64(60) {
+			if site.addWork("h", "c", origin+interval*second, 550, 0); interval%4 == 0 {
+				stall := makeSeries(index.NoReply, "h", "a", "c", interval, interval+1, requestCount)[0]
+				end := stall.Start + second/20
+				stall.End, stall.LastStart, stall.LastTime, symptoms = end, end, end, append(symptoms, stall)
+			}
+		}
+		if incidents := site.groupSymptoms(symptoms); len(incidents) != expected {
+			t.Errorf("%d timeouts in 2,200 calls give the incidents %q, expected %d", requestCount, describeIncidents(incidents), expected)
+		}
+	}
+}

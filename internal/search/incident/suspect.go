@@ -205,6 +205,7 @@ func (s *suspect) listEpisodes(symptoms []*Symptom) (episodes []*fault) {
 
 // findFaults returns the incidents among symptoms, which are some of those of s, in their order.
 func (s *suspect) findFaults(symptoms []*Symptom) (faults []*fault) {
+	hasIncident := map[*fault]bool{} // one of its episodes is an incident by itself
 	for _, episode := range s.listEpisodes(symptoms) {
 		if s.category == refusalCategory && (!episode.hasUnusualRefusals() || episode.isSparseWithoutOnset()) {
 			continue
@@ -217,8 +218,18 @@ func (s *suspect) findFaults(symptoms []*Symptom) (faults []*fault) {
 		} else {
 			faults = append(faults, episode)
 		}
+		if episode.isIncident() {
+			hasIncident[faults[len(faults)-1]] = true
+		}
 	}
-	return slices.DeleteFunc(faults, func(found *fault) bool { return !found.isIncident() })
+	return slices.DeleteFunc(faults, func(found *fault) bool {
+		return !found.isIncident() || !hasIncident[found] && found.isOrdinaryAsAWhole()
+	})
+}
+
+// isOrdinaryAsAWhole reports whether the work throughout f tolerates its failed calls. Brief stalls that recur are then no incident, like one.
+func (f *fault) isOrdinaryAsAWhole() bool {
+	return f.category != refusalCategory && float64(f.requestCount) <= f.suspect.sumTolerated(getInterval(f.span.Start), getInterval(f.span.End-1)+1)
 }
 
 // trimEpisode removes the stray failures at the ends of episode: those that successes separate from the rest, and that are far rarer.

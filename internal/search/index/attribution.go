@@ -81,6 +81,8 @@ const (
 	// abandonedWait is of a sent call instead, which its caller gave up before the callee was late. The Attribution is what had used up the
 	// time of that caller, and has NoSign if nothing had.
 	abandonedWait
+	// pendingWait is of a sent call too, which its caller has awaited far longer than usual, without a timeout. It is no failure.
+	pendingWait
 	waitKindCount
 )
 

@@ -42,6 +42,9 @@ func (b *entryBuilder) addCall(call *wire.Event) error {
 	if err := b.attributeCall(&finding, call, lookup, isFinding); err != nil {
 		return err
 	}
+	if err := b.addPendingWait(&finding, call, lookup, decided); err != nil {
+		return err
+	}
 	if finding.IsPossible && !decided.IsConfidentFailure() {
 		finding.Origin.Attribution = Attribution{} // it is no symptom
 	}

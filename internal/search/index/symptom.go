@@ -40,8 +40,10 @@ type Symptom struct {
 	IsLateAtCallee bool
 	// IsUndelivered, for NoReply, says that the network has lost or delayed most of the calls or their replies, as the tap of Host shows.
 	IsUndelivered bool
-	Example       stitch.Locator // the first finding
-	Values        []FieldCount   // may repeat a value
+	// IsPending says that these are no failed requests, but calls that their caller has awaited far longer than usual, from Start to End.
+	IsPending bool
+	Example   stitch.Locator // the first finding
+	Values    []FieldCount   // may repeat a value
 
 	requests []countedRequest // only until it is stored
 }
@@ -69,8 +71,8 @@ func (p *PreviousSuspects) ListSuspects() []Replier {
 // countedRequest is the first finding that a request has for one suspect.
 type countedRequest struct {
 	*Finding
-	previous                      PreviousSuspects // see Symptom.Previous
-	isLateAtCallee, isUndelivered bool
+	previous                                 PreviousSuspects // see Symptom.Previous
+	isLateAtCallee, isUndelivered, isPending bool
 }
 
 // FieldValue is a value of the fields with one name, as a trace shows it.
@@ -108,7 +110,7 @@ func (c *requestCounter) countRequest(run *RunLinks, suspect Suspect) (isNew boo
 }
 
 // listRequests returns the first finding of each request and suspect, in time order, with its final attribution. A request that has
-// met its suspect before the block counts in that earlier block.
+// met its suspect before the block counts in that earlier block. The pending calls follow them.
 func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (requests []countedRequest) {
 	waits, counter := r.indexWaits(), requestCounter{r.indexRequests(), map[requestKey][]Replier{}}
 	resolve := func(attribution Attribution) Attribution {
@@ -138,10 +140,10 @@ func (r *rollup) listRequests(findings []Finding, known tapFindingIndex) (reques
 		}
 		isNew, previous := counter.countRequest(&origin.Run, origin.Attribution.Suspect)
 		if isNew && origin.Run.FirstFailure >= start-wire.MaxSkew { // known has no earlier finding
-			requests = append(requests, countedRequest{finding, previous, waits.isLateAtCallee(origin.Attribution), r.isUndelivered(origin.Attribution, known)})
+			requests = append(requests, countedRequest{finding, previous, waits.isLateAtCallee(origin.Attribution), r.isUndelivered(origin.Attribution, known), false})
 		}
 	}
-	return requests
+	return append(requests, r.listPendingCalls(waits)...)
 }
 
 // summarizeSymptoms returns the symptoms of the findings of a block, adds their refusals to work, and clears their attributions.
@@ -167,13 +169,14 @@ func (r *rollup) summarizeSymptoms(findings []Finding, known tapFindingIndex, wo
 	}
 	type symptomKey struct {
 		Suspect
-		previous PreviousSuspects
-		interval int64
+		previous  PreviousSuspects
+		interval  int64
+		isPending bool
 	}
 	var keys []symptomKey
 	members := map[symptomKey][]countedRequest{}
 	for _, request := range requests {
-		key := symptomKey{request.Origin.Attribution.Suspect, request.previous, request.Time / SymptomLength}
+		key := symptomKey{request.Origin.Attribution.Suspect, request.previous, request.Time / SymptomLength, request.isPending}
 		if key.Sign == Refusal && !isRefusing[Replier{key.Host, key.Component}] {
 			continue
 		}
@@ -221,7 +224,7 @@ func newSymptom(m *model.Model, requests []countedRequest) Symptom {
 	first := &requests[0].Origin.Attribution
 	symptom := Symptom{
 		Suspect: first.Suspect, RequestCount: int64(len(requests)), Previous: requests[0].previous, Start: first.Start,
-		Example: requests[0].GetLocator(), requests: requests,
+		Example: requests[0].GetLocator(), IsPending: requests[0].isPending, requests: requests,
 	}
 	counts, lateCount, undeliveredCount := map[FieldValue]int64{}, int64(0), int64(0)
 	for _, finding := range requests {
@@ -263,6 +266,7 @@ func (v FieldValue) Compare(other FieldValue) int {
 const (
 	lateAtCalleeFlag = 1 << iota
 	undeliveredFlag
+	pendingFlag
 )
 
 func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
@@ -272,7 +276,8 @@ func encodeSymptoms(symptoms []Symptom, start int64) (section []byte) {
 		for _, suspect := range symptom.Previous.ListSuspects() {
 			section = appendIntegers(section, int64(suspect.Host), int64(suspect.Component))
 		}
-		section = appendIntegers(section, symptom.ClockOffset, convertFlag(symptom.IsLateAtCallee)*lateAtCalleeFlag|convertFlag(symptom.IsUndelivered)*undeliveredFlag,
+		section = appendIntegers(section, symptom.ClockOffset,
+			convertFlag(symptom.IsLateAtCallee)*lateAtCalleeFlag|convertFlag(symptom.IsUndelivered)*undeliveredFlag|convertFlag(symptom.IsPending)*pendingFlag,
 			int64(symptom.Example.Host), symptom.Example.Time-start, int64(symptom.Example.Hash), int64(len(symptom.Values)))
 		for _, value := range symptom.Values {
 			section = appendIntegers(appendString(appendString(appendString(section, value.Name), value.Value), value.ValueName), value.Count)
@@ -294,7 +299,7 @@ func decodeSymptoms(section []byte, start int64, span timeline.Range, limits *di
 			OpenCount: d.ReadSigned(), LastStart: start + d.ReadSigned(), Previous: d.readPreviousSuspects(limits), ClockOffset: d.ReadSigned(),
 		}
 		flags := d.ReadSigned()
-		symptom.IsLateAtCallee, symptom.IsUndelivered = flags&lateAtCalleeFlag != 0, flags&undeliveredFlag != 0
+		symptom.IsLateAtCallee, symptom.IsUndelivered, symptom.IsPending = flags&lateAtCalleeFlag != 0, flags&undeliveredFlag != 0, flags&pendingFlag != 0
 		symptom.Example = stitch.Locator{
 			Host: deployment.HostIndex(max(0, d.readIndex(limits.hostCount))), Time: start + d.ReadSigned(), Hash: uint64(d.ReadSigned()),
 		}
@@ -344,7 +349,8 @@ func joinBlockedSymptoms(symptoms []Symptom) []Symptom {
 	}
 	joined, positions := symptoms[:0], map[intervalKey]int{}
 	for _, symptom := range symptoms {
-		key, isOneInterval := intervalKey{symptom.Suspect, symptom.Previous, symptom.Start, symptom.End}, symptom.Sign.IsOfPath() && symptom.Start == symptom.LastStart
+		key, isOneInterval := intervalKey{symptom.Suspect, symptom.Previous, symptom.Start, symptom.End},
+			symptom.Sign.IsOfPath() && symptom.Start == symptom.LastStart && !symptom.IsPending
 		position, found := positions[key]
 		if !found || !isOneInterval {
 			if isOneInterval {
