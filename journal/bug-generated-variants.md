@@ -94,6 +94,7 @@ Seed 115426 passed before, and failed once the other fixes were in: its doubt ha
 
 - A loss probe with new bytes moves the start of a backlog past writes that were queued before it (110104). Keeping the start after a segment without PSH changed nothing, since Linux sets PSH on each burst that it segments.
   Keeping it after two segments of one length turned the split trace into a wrong parent, and was reverted.
+- The first search for retransmissions read the connection once for each hole, and `TestCostGrowsLinearly` caught it (2.6 times for twice the input). It now reads it once for all holes.
 - Deciding the timeout of 110242 from the solver's write time changed nothing: a timer's run has none.
 
 **Cost.** A tile with an outbound hole and a later unacknowledged segment is final only at the acknowledgement, the retransmission, or 4 s after the last attempt. The search for a reply behind an overtaking FIN

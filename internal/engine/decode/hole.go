@@ -335,8 +335,14 @@ func (h *history) isAwaited(hole Hole) bool {
 // Bytes that the peer sent after receiving that would have carried the acknowledgement, so the hole is older, and the host did not have it.
 func (h *history) isRevealedByAcknowledgement(hole Hole) bool {
 	received := flow.SelectSegments(h.getSegments(0, flow.Inbound), timeline.Range{Start: hole.Span.End - 1, End: hole.Span.End})
-	sent, found := h.findSegment(flow.Outbound, -1, 0, func(s *flow.Segment) bool { return s.HasContent() && hole.Span.Contains(s.Time) })
-	return found && len(received) == 1 && !received[0].HasContent() && received[0].Acknowledges(sent.GetControlEnd())
+	if len(received) != 1 || received[0].HasContent() {
+		return false
+	}
+	isAnswered := func(sent flow.Segment) bool {
+		return sent.HasContent() && received[0].Acknowledges(sent.GetControlEnd())
+	}
+	return slices.ContainsFunc(flow.SelectSegments(h.getSegments(-1, flow.Outbound), hole.Span), isAnswered) ||
+		slices.ContainsFunc(flow.SelectSegments(h.getSegments(0, flow.Outbound), hole.Span), isAnswered)
 }
 
 // hasPayloadFrom reports whether the current tile has bytes of direction from sequence on, so that no FIN precedes them.

@@ -63,37 +63,54 @@ func hasRejectedReset(part *flow.Connection, span timeline.Range) bool {
 // removeRetransmittedHoles removes the outbound TCP holes of tap whose bytes the network has lost too, and which the host's tap holds in a
 // later retransmission. That yields their messages. The decoder does not look that far ahead.
 func (r *reader) removeRetransmittedHoles(tile timeline.Tile, tap *decode.Tap) {
-	tap.Holes = slices.DeleteFunc(tap.Holes, func(hole decode.Hole) bool {
-		if !hole.Outbound || hole.Flow.Transport != wire.TCP || !r.isRetransmitted(hole, tile) {
-			return false
+	var flows []wire.Flow
+	holesByFlow := map[wire.Flow][]decode.Hole{}
+	for _, hole := range tap.Holes {
+		if hole.Outbound && hole.Flow.Transport == wire.TCP {
+			if holesByFlow[hole.Flow] == nil {
+				flows = append(flows, hole.Flow)
+			}
+			holesByFlow[hole.Flow] = append(holesByFlow[hole.Flow], hole)
 		}
-		tap.ContextFlows = addFlow(tap.ContextFlows, hole.Flow)
-		return true
-	})
+	}
+	isFilled := map[decode.Hole]bool{}
+	for _, outbound := range flows {
+		for _, hole := range r.selectRetransmitted(holesByFlow[outbound], tile) {
+			isFilled[hole], tap.ContextFlows = true, addFlow(tap.ContextFlows, outbound)
+		}
+	}
+	tap.Holes = slices.DeleteFunc(tap.Holes, func(hole decode.Hole) bool { return isFilled[hole] })
 }
 
-// isRetransmitted reports whether the host sends all bytes of hole, which tile revealed, again before the peer acknowledges them. The search
-// ends with the connection or the coverage, and unless a later segment is outstanding whose retransmission is due.
-func (r *reader) isRetransmitted(hole decode.Hole, tile timeline.Tile) bool {
-	parts, last := []decode.Hole{hole}, tile+1
+// selectRetransmitted returns those of holes whose bytes the host sends again before the peer acknowledges them. holes are of one flow, in
+// ascending order, and tile has revealed them. The search ends with the connection or the coverage, and unless a later segment is
+// outstanding whose retransmission is due.
+func (r *reader) selectRetransmitted(holes []decode.Hole, tile timeline.Tile) (filled []decode.Hole) {
+	position, last := holes[0].Start, tile+1 // the bytes of holes[0] before position have been retransmitted
 	for next := tile; next <= min(last, tile+r.decoder.CountPauseTiles()); next++ {
 		if next > tile+1 && (r.awaitTile(next, tile.Range()) || r.isUncovered(next)) {
 			break
 		}
-		connection := r.readPackets(next).FindConnection(hole.Flow)
-		for direction, segment := range connection.IterateSegments() {
-			if segment.Flags&packet.RST != 0 || direction == flow.Inbound && segment.Acknowledges(parts[0].Start+1) {
-				return false
+		for direction, segment := range r.readPackets(next).FindConnection(holes[0].Flow).IterateSegments() {
+			if segment.Flags&packet.RST != 0 {
+				return filled
 			}
-			if direction == flow.Outbound && segment.Length > 0 {
-				if parts = decode.SubtractSegments(parts, []flow.Segment{*segment}); len(parts) == 0 {
-					return true
+			for direction == flow.Inbound && segment.Acknowledges(position+1) || direction == flow.Outbound && position-segment.Sequence < segment.Length {
+				if direction == flow.Outbound {
+					if position = segment.GetEnd(); flow.Subtract(position, holes[0].End) < 0 {
+						break
+					}
+					filled = append(filled, holes[0])
 				}
+				if holes = holes[1:]; len(holes) == 0 {
+					return filled
+				}
+				position = holes[0].Start
 			}
-			if direction == flow.Outbound && segment.Time >= hole.Span.End-1 && segment.HasContent() {
-				last = max(last, timeline.TileAt(segment.Time+max(flow.MaxFirstTimeout, 2*(segment.Time-hole.Span.End))))
+			if revealTime := holes[0].Span.End - 1; direction == flow.Outbound && segment.Time >= revealTime && segment.HasContent() {
+				last = max(last, timeline.TileAt(segment.Time+max(flow.MaxFirstTimeout, 2*(segment.Time-revealTime))))
 			}
 		}
 	}
-	return false
+	return filled
 }
