@@ -31,6 +31,9 @@ The changes were added in the order of these rows, on seed 31 with 12 hosts, one
 | One-way offsets too, one for each slot; the admission | 16 | 117; 2.5 s |
 | A batch names its latest tile | 1, 1 | |
 
+On unused seed 120001 with 12 hosts on one core, in three simultaneous pairs of runs, `9cb19daf` refused 46, 48 and 46, with 15 to 17 complete answers. The fix refused 2, 0 and 0, with 114 to 120, and a median of 2.8 to 3.1 s.
+**The case itself, with 22 hosts, still fails** (118 refused at a load average of 60): skew still adds about a quarter to the collectors' time, since a skewed pair is compared by packets instead of runs. `known-19` is unchanged, with 9 to 10.5 CPU s on 100 hosts.
+
 Tests: `TestQueryUnderSkewAwaitsOnlyOneSkew` (14 of 16 queries awaited more before, none now) and `TestAttemptsThatAwaitAgentsAreNoCostOfAnAnswer` (11 of 60 refused before). Seeds 31 and 110001 were used for tuning.
 
 **Wrong guesses.** That the measured offset proves which datagram is the copy: equal datagrams beside a hole falsify it (`TestSkewedDatagramsBesideMissingRanges…`), so a datagram needs covered time without a repetition before it.

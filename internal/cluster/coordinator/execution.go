@@ -163,6 +163,11 @@ func (e *execution) runAttempt(ctx context.Context, session *query.Session) atte
 }
 
 func (e *execution) executePlan(ctx context.Context, session *query.Session) (answer *trace.Answer, err error) {
+	if e.presolver.AwaitsDeltas(e.plan.Window(), len(e.engine.Model().Deployment.Hosts)) {
+		if err := e.admission.checkUnderived(); err != nil {
+			return nil, err
+		}
+	}
 	form := e.ticket.getForm()
 	session.SetPriority(form.priority)
 	plan := *e.plan

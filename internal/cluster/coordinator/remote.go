@@ -108,7 +108,9 @@ func sendCall(ctx context.Context, router *dispatch.Router, targets []api.Member
 
 // runBatched sends exchanges in one call for each owner.
 func (r *remote) runBatched(ctx context.Context, header taskHeader, tasks []query.Task) [][]byte {
-	if schedule.GetPriority(ctx) == schedule.Backlog {
+	if header.backfillPosition, header.isDemanded = presolve.GetDemandedPosition(ctx); header.isDemanded {
+		header.backfillSender = r.node.Self().ID
+	} else if schedule.GetPriority(ctx) == schedule.Backlog {
 		header.backfillSender, header.backfillPosition = r.node.Self().ID, r.presolver.GetPosition()
 	}
 	// A caller that can wait shares its calls with the others. If an owner fails, this collector reads the segments

@@ -40,6 +40,32 @@ func TestAttemptsThatAwaitAgentsAreNoCostOfAnAnswer(t *testing.T) {
 	})
 }
 
+func TestQueryOfUnderivedTimeIsRefusedOnlyAmongOthersOnBusyCores(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		collector, isShedding := newSimulatedCollector(2), true
+		collector.isShedding = func() bool { return isShedding }
+		expectRefusal := func(state string, expected bool) {
+			t.Helper()
+			if err := collector.checkUnderived(); (err != nil) != expected {
+				t.Errorf("%s: error %v", state, err)
+			}
+		}
+		expectRefusal("alone on busy cores", false)
+		collector.tryAcquire(mediumClass)
+		isShedding = false
+		expectRefusal("beside a query on idle cores", false)
+		isShedding = true
+		expectRefusal("beside a query on busy cores", true)
+		collector.releasePermit(mediumClass, 0, time.Second)
+		isShedding = false
+		time.Sleep(underivedLifetime / 2)
+		expectRefusal("while the refusals keep the cores free", true)
+		time.Sleep(underivedLifetime)
+		expectRefusal("after the flood", false)
+	})
+}
+
 func TestIdleCollectorRefusesNoQueryByAnEstimateOfAnOverload(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -33,12 +33,13 @@ type taskHeader struct {
 	// These are set only for the exchanges of the backfill, which wait behind the other work of the receiver too.
 	backfillSender   string
 	backfillPosition timeline.Tile
+	isDemanded       bool // the position is that of presolve.GetDemandedPosition, whose work precedes all decisions
 }
 
 // registerTasks gives each kind a service of its own, with its own latencies and limit. Its name changes with the encoding, so
 // that collectors of two releases never misread each other.
 func (c *Coordinator) registerTasks() {
-	format := xxhash.Sum64String("1" + query.TaskFormat())
+	format := xxhash.Sum64String("2" + query.TaskFormat())
 	for kind := range query.TaskKindCount {
 		service := fmt.Sprintf("tasks-%d-%x", kind, format)
 		c.dispatchers[kind] = dispatch.NewDispatcher(c.node, service)
@@ -85,9 +86,10 @@ func (c *Coordinator) recordDemand(engine *query.Engine, task *query.Task, isLoc
 	if task.Kind != query.TileTask || !task.Priority.IsQuery() || !c.options.Presolves {
 		return
 	}
-	c.presolver.RecordDemand(task.Tile, task.Column)
+	host := engine.Model().Deployment.Hosts[task.Host].Name
+	c.presolver.RecordDemand(host, task.Tile, task.Column)
 	if isLocal && task.Column == query.Decisions {
-		c.presolver.RecordSolvedTile(engine.Model().Deployment.Hosts[task.Host].Name, task.Tile)
+		c.presolver.RecordSolvedTile(host, task.Tile)
 	}
 }
 
@@ -104,7 +106,9 @@ func (c *Coordinator) openSession(engine *query.Engine, encodedPending []byte) (
 // serveExchanges serves call in one task of the scheduler.
 func (c *Coordinator) serveExchanges(ctx context.Context, engine *query.Engine, call *taskCall) ([]byte, error) {
 	session, results, priority := engine.NewSession(query.SessionOptions{}), make([][]byte, len(call.tasks)), schedule.PeerRead
-	if call.backfillSender != "" {
+	if call.isDemanded {
+		ctx, priority = c.presolver.RecordDemandedPosition(ctx, call.backfillSender, call.backfillPosition), schedule.HotDecisions
+	} else if call.backfillSender != "" {
 		priority = schedule.Backlog
 		c.presolver.RecordPeerPosition(call.backfillSender, call.backfillPosition)
 	}
@@ -140,6 +144,7 @@ func codeTaskCall(c *codec.Coder, call *taskCall) {
 	codec.CodeString(c, &call.modelVersion)
 	codec.CodeString(c, &call.backfillSender)
 	codec.CodeInteger(c, &call.backfillPosition)
+	c.CodeBool(&call.isDemanded)
 	codec.CodeSlice(c, &call.tasks, query.CodeTask)
 }
 

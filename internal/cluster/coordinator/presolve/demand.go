@@ -47,12 +47,12 @@ func (t *demandTable) listBlocks() map[int64]bool {
 	return starts
 }
 
-// RecordDemand takes a tile of which a query has found no record of column. Its time then precedes other time.
-func (p *Presolver) RecordDemand(tile timeline.Tile, column query.Column) {
+// RecordDemand takes a tile of host of which a query has found no record of column. Its time then precedes other time.
+func (p *Presolver) RecordDemand(host string, tile timeline.Tile, column query.Column) {
 	p.demand.addTile(tile)
 	// The passes store the slots that they have not left. A query of those says nothing about their records.
 	if slot := timeline.SlotAt(tile.Range().Start); column == query.Deltas && slot.Range().End <= p.passedEnd.Load() {
-		p.demandedSlots.addSpan(slot.Range(), true)
+		p.demandedSlots.addSpan(host, slot.Range(), true)
 	}
 }
 

@@ -1,11 +1,13 @@
 package presolve
 
 import (
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
@@ -36,31 +38,80 @@ func TestDeltasThatLateAgentsDeliverAtOncePrecedeHotDecisions(t *testing.T) {
 	})
 }
 
+func TestAbsentDeltasOfOldQueriedTimePrecedeHotDecisions(t *testing.T) {
+	t.Parallel()
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(time.Hour)
+		occupyCores(t.Context(), c.Scheduler(), schedule.HotDecisions, 0)
+		host, slot := c.Hosts()[0], timeline.SlotAt(c.captured.Start)+2
+		startPresolver(t, c).RecordDemand(host, getFirstTile(slot), query.Deltas)
+		c.sleepUntil(time.Hour + 5*time.Second)
+		testutil.ExpectFailure(t, "site-overload", func(t testing.TB) {
+			if len(c.ListRecords(host, slot.Range(), c.engine.GetVariant(query.Deltas))) == 0 {
+				t.Error("5 s after a query, its slot has no deltas")
+			}
+		})
+	})
+}
+
+func TestSkippedDecisionsWaitForTheDemandedSlotOfAnotherCollector(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		p, start := New(nil), time.Now()
+		p.RecordDemandedPosition(t.Context(), "peer", 1)
+		if p.yieldToDemanded(t.Context()); time.Since(start) != positionLifetime+demandedInterval {
+			t.Errorf("the wait took %s, expected %s", time.Since(start), positionLifetime+demandedInterval)
+		}
+	})
+}
+
 func TestQueriedSlotsComeFirstAndAreVisitedEverMoreRarely(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var slots demandedSlots
-		now := time.Now().UnixNano()
-		queried := (timeline.SlotAt(now) - 2).Range()
-		slots.addSpan(timeline.Range{End: queried.Start - timeline.SlotLength}, false)
-		slots.addSpan(queried, true)
-		if span := slots.findDueSpan(now); span != queried {
-			t.Errorf("the first span is %v, expected %v", span, queried)
+		p, now := New(nil), time.Now().UnixNano()
+		slots, queried := &p.demandedSlots, timeline.SlotAt(now)-2
+		expectDue := func(expected timeline.Slot) {
+			t.Helper()
+			if slot, _ := slots.findDueSlot(now); slot != expected {
+				t.Errorf("slot %d is due, expected %d", slot, expected)
+			}
 		}
-		slots.finishSpan(queried, queried.End)
-		if span := slots.findDueSpan(now); span.IsEmpty() || span.Start < now-int64(maxLateOffset) || span.End-span.Start > blockLength {
-			t.Errorf("the second span is %v, expected at most a block within %s of %d", span, maxLateOffset, now)
-		}
+		slots.addSpan("host", timeline.Range{End: (queried - 1).Range().Start}, false)
+		slots.addSpan("host", queried.Range(), true)
+		expectDue(queried)
+		slots.finishSlot(queried, false)
+		expectDue(timeline.SlotAt(now - int64(maxLateOffset)))
+		p.RecordDemandedPosition(t.Context(), "peer", getFirstTile(queried-5))
+		expectDue(queried - 5)
+		slots.finishSlot(queried-5, false)
 		visitCount := 0
 		for range 600 {
 			time.Sleep(100 * time.Millisecond)
-			if slots.addSpan(queried, true); slots.findDueSpan(now) == queried {
-				slots.finishSpan(queried, queried.End)
+			slots.addSpan("host", queried.Range(), true)
+			if slot, _ := slots.findDueSlot(now); slot == queried {
+				slots.finishSlot(queried, false)
 				visitCount++
 			}
 		}
 		if visitCount != 4 {
 			t.Errorf("%d visits in a minute of queries, expected 4", visitCount)
+		}
+	})
+}
+
+func TestSlotAwaitsDeltasWhileAQuarterOfTheHostsLackThem(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		p, slot := New(nil), timeline.SlotAt(time.Now().UnixNano())-5
+		for count := 1; count <= 25; count++ {
+			p.RecordDemand(strconv.Itoa(count), getFirstTile(slot), query.Deltas)
+			p.RecordDemand(strconv.Itoa(count), getFirstTile(slot+1), query.Decisions)
+			if p.AwaitsDeltas(slot.Range(), 100) != (count == 25) || p.AwaitsDeltas((slot+1).Range(), 100) {
+				t.Errorf("wrong result while %d of 100 hosts lack their deltas", count)
+			}
+		}
+		if p.demandedSlots.finishSlot(slot, false); p.AwaitsDeltas(slot.Range(), 100) {
+			t.Error("the slot awaits its deltas after its visit")
 		}
 	})
 }

@@ -125,7 +125,7 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 			}
 			f.recordWatermark(next.Host, next.Start, now.Sub(f.polledAt), len(earlier) > 0)
 			if len(earlier) > 0 && next.Start-earlier[len(earlier)-1].Start > maxWatermarkStep+int64(now.Sub(f.polledAt)) {
-				f.demandedSlots.addSpan(timeline.Range{Start: earlier[len(earlier)-1].Start - usualLag, End: next.Start + timeline.SlotLength}, false)
+				f.demandedSlots.addSpan(next.Host, timeline.Range{Start: earlier[len(earlier)-1].Start - usualLag, End: next.Start + timeline.SlotLength}, false)
 			}
 		}
 	}

@@ -19,7 +19,7 @@ func TestQueuedSlotsStartWithDemandAndThenWithValue(t *testing.T) {
 		{hostSlot: hostSlot{"earlier", 3}, value: 1},
 	}
 	p := New(nil)
-	p.RecordDemand(getFirstTile(demanded), query.Decisions)
+	p.RecordDemand("host", getFirstTile(demanded), query.Decisions)
 	for _, next := range slices.Backward(expected) {
 		p.coldSlots.addSlot(next)
 	}

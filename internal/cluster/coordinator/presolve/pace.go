@@ -43,12 +43,16 @@ func (p *Presolver) GetPosition() timeline.Tile { return timeline.Tile(p.pace.po
 
 // RecordPeerPosition takes the result of GetPosition on another collector.
 func (p *Presolver) RecordPeerPosition(collectorID string, tile timeline.Tile) {
-	p.pace.mutex.Lock()
-	defer p.pace.mutex.Unlock()
-	if p.pace.peers == nil {
-		p.pace.peers = map[string]peerPosition{}
+	p.pace.recordPeer(collectorID, tile)
+}
+
+func (p *pace) recordPeer(collectorID string, tile timeline.Tile) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.peers == nil {
+		p.peers = map[string]peerPosition{}
 	}
-	p.pace.peers[collectorID] = peerPosition{tile, time.Now()}
+	p.peers[collectorID] = peerPosition{tile, time.Now()}
 }
 
 // waitForPeers returns once no other sweep is behind this one, or after timeout. With the duration of the latest step
@@ -57,6 +61,18 @@ func (p *pace) waitForPeers(ctx context.Context, timeout time.Duration) {
 	deadline := time.Now().Add(timeout)
 	for p.isAhead() && time.Now().Before(deadline) && wait.Sleep(ctx, paceInterval) {
 	}
+}
+
+// isActive reports whether this collector or another is sweeping.
+func (p *pace) isActive() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, peer := range p.peers {
+		if time.Since(peer.receivedAt) <= positionLifetime {
+			return true
+		}
+	}
+	return timeline.Tile(p.position.Load()) != NoPosition
 }
 
 // isAhead reports whether another sweep is behind in the same block.

@@ -83,7 +83,7 @@ type Presolver struct {
 	demand                       demandTable
 	hotSlots, coldSlots          slotQueue
 	skipRate                     skipRate
-	pace                         pace
+	pace, demandedPace           pace
 }
 
 // New returns a Presolver for cluster.

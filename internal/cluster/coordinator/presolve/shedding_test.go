@@ -141,7 +141,7 @@ func TestAbsentDeltasOfQueriedTimePrecedeHotDecisions(t *testing.T) {
 		c.sleepUntil(time.Minute)
 		occupyCores(t.Context(), c.Scheduler(), schedule.HotDecisions, 0)
 		slot := timeline.SlotAt(c.captured.Start) + 2
-		startPresolver(t, c).RecordDemand(getFirstTile(slot), query.Deltas)
+		startPresolver(t, c).RecordDemand(c.Hosts()[0], getFirstTile(slot), query.Deltas)
 		c.sleepUntil(time.Minute + 5*time.Second)
 		for _, host := range c.Hosts() {
 			if spans := c.ListRecords(host, c.captured, c.engine.GetVariant(query.Deltas)); !slices.Contains(spans, slot.Range()) {

@@ -115,6 +115,7 @@ func (p *Presolver) completeSlots(ctx context.Context, queue *slotQueue, priorit
 		case <-ctx.Done():
 			return
 		}
+		p.yieldToDemanded(ctx)
 		next, found := queue.takeSlot(p.demand.listBlocks())
 		if !found {
 			continue

@@ -77,8 +77,9 @@ func (v *visit) sweepHosts(ctx context.Context, session *query.Session, plans []
 		return nil
 	}
 	progress, taskCount := &v.pace, tasksPerCore*session.Engine().Scheduler().CoreCount()
-	if v.isDemanded { // its exchanges carry no position
-		progress = &pace{}
+	waitFactor := time.Duration(1)
+	if v.isDemanded {
+		progress, waitFactor = &v.demandedPace, demandedWaitFactor
 	}
 	defer progress.setPosition(NoPosition)
 	for tile := timeline.TileAt(v.span.Start); tile <= timeline.TileAt(v.span.End); tile++ {
@@ -98,7 +99,7 @@ func (v *visit) sweepHosts(ctx context.Context, session *query.Session, plans []
 		}
 		// The slowest hosts start first, so that the cores are busy until the end of a tile.
 		slices.SortStableFunc(plans, func(a, b *hostPlan) int { return cmp.Compare(b.stepTime, a.stepTime) })
-		progress.waitForPeers(ctx, time.Since(start))
+		progress.waitForPeers(ctx, waitFactor*time.Since(start))
 	}
 	return nil
 }
@@ -113,8 +114,11 @@ func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *ho
 		return 0
 	}
 	v.hasDerived.Store(true)
-	for isBehind := !v.isDemanded && (v.isBehind.Load() || v.hasShedWithin(backfillPause)); isBehind && wait.Sleep(ctx, behindPause); {
-		isBehind = v.hasShedWithin(backfillPause)
+	if !v.isDemanded {
+		for isBehind := v.isBehind.Load() || v.hasShedWithin(backfillPause); isBehind && wait.Sleep(ctx, behindPause); {
+			isBehind = v.hasShedWithin(backfillPause)
+		}
+		v.yieldToDemanded(ctx)
 	}
 	isLast := tile+1 == getFirstTile(slot+1)
 	err := v.cluster.Scheduler().Run(ctx, session.Priority(), func(ctx context.Context) (err error) {
