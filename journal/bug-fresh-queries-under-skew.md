@@ -37,7 +37,8 @@ On unused seed 120001 with 12 hosts on one core, in three simultaneous pairs of 
 Tests: `TestQueryUnderSkewAwaitsOnlyOneSkew` (14 of 16 queries awaited more before, none now) and `TestAttemptsThatAwaitAgentsAreNoCostOfAnAnswer` (11 of 60 refused before). Seeds 31 and 110001 were used for tuning.
 
 **Wrong guesses.** That the measured offset proves which datagram is the copy: equal datagrams beside a hole falsify it (`TestSkewedDatagramsBesideMissingRanges…`), so a datagram needs covered time without a repetition before it.
-That the prefetch around a skew costs much: without it, two runs had 0 and 3 refusals.
+That any join may use its shift: a generated wire variant (seed 116469) had a datagram recovered twice, since the tile at the peer's time preceded all traffic and dated it without a clock
+(`TestDatagramMissedInTheFirstTrafficUnderSkewIsRecoveredOnce`). That the prefetch around a skew costs much: without it, two runs had 0 and 3 refusals.
 
 **Cost.** A fresh query that reaches a skewed host waits up to 4.6 s instead of 2.5 s. A message that is not within a tile of its probe costs one measurement of the offset for each pair and slot.
 

@@ -120,9 +120,10 @@ func indexNearby(connections []*flow.Connection, direction flow.Direction) (inde
 
 // compareTile returns the comparison of the peer's tile with the three tiles of the host that hold its packets.
 func (p *Pair) compareTile(tile timeline.Tile) *comparison {
-	// Under skew, the host's tiles at the peer's time hold none of its packets, and may not have arrived yet.
+	// Under skew, the host's tiles at the peer's time hold none of its packets, and may not have arrived yet. If they precede the packets, their own join
+	// may lack the estimate. It must date the segments alike, and finds the shift only from anchorRadius anchors.
 	if shift := p.estimate.GetTileShift(); shift != 0 {
-		if shifted := p.compareAround(tile, tile+shift); shifted.allowsClock(p.estimate) {
+		if shifted := p.compareAround(tile, tile+shift); shifted.allowsClock(p.estimate) && (shift < 0 || len(shifted.anchors) >= anchorRadius) {
 			return shifted
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/sim/journeytest"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
@@ -48,5 +49,26 @@ func TestQueryUnderSkewAwaitsOnlyOneSkew(t *testing.T) {
 	}
 	if !engine.IsSkewed(0, getSpan(t, w).End) || engine.IsSkewed(0, getSpan(t, w).End+int64(time.Hour)) {
 		t.Error("host 0 must count as skewed near the queries, and only there")
+	}
+}
+
+// The join of the tile at the peer's time precedes all traffic, and so knows no clock.
+func TestDatagramMissedInTheFirstTrafficUnderSkewIsRecoveredOnce(t *testing.T) {
+	site, _, inner := newJourneySite(t, journeytest.BinaryUDP, 2*millisecond)
+	site.Offsets[journeytest.Timetable] = -573 * millisecond
+	alarm := journeytest.Message{Type: "Alarm"}
+	inner.Send(53138*millisecond, journeytest.Client, alarm, journeytest.BothTaps)
+	inner.Send(53219*millisecond, journeytest.Server, alarm, journeytest.BothTaps)
+	inner.Send(53269*millisecond, journeytest.Client, alarm, journeytest.BothTaps)
+	inner.Send(53381*millisecond, journeytest.Server, alarm, journeytest.SenderTap)
+	session, eventCount := site.NewEngine().NewSession(query.SessionOptions{}), 0
+	host, _ := site.Model.Deployment.FindHost(journeytest.Gateway.String())
+	for offset := 52 * second; offset < 55*second; offset += time.Duration(timeline.TileLength) {
+		observation, err := session.ReadObservation(t.Context(), host, timeline.TileAt(journeytest.StartTime+int64(offset)))
+		testutil.NoError(t, err)
+		eventCount += len(observation.Events)
+	}
+	if eventCount != 4 {
+		t.Errorf("the host has %d events of 4 datagrams", eventCount)
 	}
 }
