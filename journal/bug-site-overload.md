@@ -57,8 +57,8 @@ The records of a dead host's peers come up to 4 s later. While more than one hos
 ## Open
 
 - A storm needs about 10 cores for deltas, 10 for hot decisions, 10 for queries and 3 for the rest on that machine.
-- Deltas that were skipped, or that late agents deliver at once, wait behind all live decisions (`TestAbsentDeltasOfQueriedTimePrecedeHotDecisions`). Each query of that time makes other collectors parse hundreds of tiles at the
+- Deltas that were skipped, or that late agents deliver at once, waited behind all live decisions, until [a later fix](bug-late-agents.md) for the last ten minutes. Each query of that time makes other collectors parse hundreds of tiles at the
   most urgent priority, outside the share of the queries.
 - The return of a centre at full size was not run again.
 - **Fresh queries under skew on one core became worse.** The case `known-06` had 34 of 120 refusals in `7b392ee0`, 51 just before these changes, and 104 and 111 after them and the rest of that day's. With three batched
-  rounds it had 99. [No single change explains it](bug-fresh-queries-under-skew.md). `known-04` went from 30 refusals to 5, and holds.
+  rounds it had 99. [The cause was found later](bug-fresh-queries-under-skew.md). `known-04` went from 30 refusals to 5, and holds.
