@@ -36,6 +36,7 @@ A PROXY header and PostgreSQL's CancelRequest, two leads of the tester, are skip
 - A second tester (a model) found three regressions of my first commit, `tests/cases/batch-*`. A message of 11 bytes under TLS 1.2 has a record of 40 bytes too, and passed for a padded alert: a last reply was `aborted`, and a hung call vanished.
   And any command of at most 6 bytes vanished if its server died within 1 s. Both rules now need positive evidence, and seven more rows fail without that.
   The price is that the sole alert of the JDK's `SSLEngine`, long after the handshake, is a message again, as before this fix; `isUndecidable` now leaves those connections out.
+- The second tester also showed, as before this fix, that a response in two equal records from a server without tickets was lost (`batch-equal-records-are-tickets`). Records under 55 bytes are no tickets now, nor are equal ones after which the client closes at once, unless their size fits OpenSSL. Two rows fail without that.
 
 ## Tests
 

@@ -111,6 +111,17 @@ var controlConversations = map[string]struct {
 		s.sendWrite(toClient, encodeRecord(23, 250)+encodeRecord(23, 250))
 		s.sendRecords(40, 70)
 	}, "call:reply 75"},
+	"response in two equal records that are too short for tickets": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendRecords(90, 47)
+		s.sendWrite(toClient, encodeRecord(23, 47))
+	}, "call:reply 104"},
+	"response in two equal records before a prompt close": {func(s *session) {
+		s.sendTLSHandshake("", "")
+		s.sendRecords(90, 300)
+		s.sendWrite(toClient, encodeRecord(23, 300))
+		s.closeConnection(toServer)
+	}, "call:reply 610"},
 	"tickets that differ by a cipher block": {func(s *session) {
 		s.sendTLSHandshake("", "")
 		s.sendWrite(toServer, encodeRecord(23, 90))

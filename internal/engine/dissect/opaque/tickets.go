@@ -11,7 +11,8 @@ import (
 // at most one if it has resumed a session.
 
 const (
-	maxTicketSize = 1 << 12
+	// minTicketSize is that of a record whose NewSessionTicket has no nonce, and an identity of 16 bytes.
+	minTicketSize, maxTicketSize = minRecordOverhead + 17 + 16, 1 << 12
 	// maxTicketBurstCount bounds the bursts before a reply that a replay examines for tickets.
 	maxTicketBurstCount = 8
 	// ticketBlockSize is that of the cipher with which OpenSSL encrypts a ticket.
@@ -33,11 +34,15 @@ func (m *machine) findTickets() tickets {
 	found := tickets{Extent: dissect.Extent{Start: h.acknowledged, End: h.serverEnd}}
 	contentType, size := readRecord(m.responses, h.serverEnd)
 	first := dissect.Extent{Start: h.serverEnd, End: h.serverEnd + size}
-	if h.hasTicket || contentType != applicationData || size >= maxTicketSize || m.isAlert(m.responses, first) {
+	if h.hasTicket || contentType != applicationData || size < minTicketSize || size >= maxTicketSize {
 		return found
 	}
-	if end := m.skipEqualTickets(first); end > first.End || m.responses.GetAcknowledged(first.Start, m.requests) <= h.End {
-		found.End = end
+	followsRequest := m.responses.GetAcknowledged(first.Start, m.requests) > h.End
+	if end := m.skipEqualTickets(first); end > first.End || !followsRequest {
+		// A client that closes at once has its response.
+		if !followsRequest || hasOpenSSLTicketSize(size) || !m.isAnsweredByClose(dissect.Extent{Start: first.Start, End: end}) {
+			found.End = end
+		}
 		return found
 	} else if h.refusesTickets {
 		return found
