@@ -90,6 +90,10 @@ Each fix has a row of that seed in `regressions.json`, which failed before it.
 
 Seed 115426 passed before, and failed once the other fixes were in: its doubt had been an accident.
 
+**Measured.** Of the 10,000 variants from seed 120000 of 600 other executions, 151 fail with the engine of `9cb19daf`, and 144 with that of `a984d9a1`, under one oracle. That includes the other changes between them,
+which add at least two failures (120038 by `aec9c569`, 124720 by `90f762f9`). The tuning variants fell from 116 to 92, so most of that gain does not carry over: each cause is rare, and every corpus has others.
+The share of verdicts with several outcomes went from 1.73% to 1.68%.
+
 **What failed.**
 
 - A loss probe with new bytes moves the start of a backlog past writes that were queued before it (110104). Keeping the start after a segment without PSH changed nothing, since Linux sets PSH on each burst that it segments.
