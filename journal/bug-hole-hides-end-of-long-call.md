@@ -16,7 +16,7 @@ that it lacks one" ([the first fix](bug-hole-passes-for-start-of-capture.md)). T
 | Option | Outcome |
 |---|---|
 | Every stage names a hole | Measured for the first fix: 383 instead of 582 of 1,600 answers stay complete |
-| Replay across a hole where the sequence numbers show that it holds no byte | Not tried. It would give the whole answer for a silent connection, but each codec's rules for silence would have to know of holes |
+| Replay across a hole where the sequence numbers show that it holds no byte | Only for a new `opaque` call; see below. In general, each codec's rules for silence would have to know of holes |
 | Name earlier holes only while the machine still demands history | 5 of the 74 wrong answers below remained: a hole of 30 ms held the call, and the replay passed it and found the SYN |
 | The two searches name the holes that they reach | Chosen: none remains |
 
@@ -29,6 +29,15 @@ In `TestCompleteAnswerBesideAHoleHasTheBytesOfTheWholeCapture`, 776 instead of 7
 
 **Limit.** A search reports no hole more than the longest activation (40 s by default) before the reply or the close.
 
-With `opaque`, the first exchange of a connection after a hole names that hole within the same limit, since a call in it could still be open.
-
 **Also checked, once.** The first test with 23 endings (failures, late and absent replies, closes by either side, slow and cut streams, a reset after other calls) had no wrong answer. It took 11 s, so seven were kept.
+
+## Regression: pooled `opaque` calls
+
+An independent tester (a model) of this fix found `batch-hole-makes-pooled-opaque-partial`. After a hole of 1 s, healthy calls of 2 ms on 60 pooled connections were `partial` until each connection had been reused, for up to 40 s.
+`opaque` requires history for the first call after any idle time, since an earlier call can be open. The replay ended at the hole with that demand unmet, and so named it.
+
+Such a replay now continues before the hole, if the sequence numbers of both directions show that the connection sent nothing since its previous packet (`findPartBeforeHole`). The machine then has the bytes of the whole capture.
+Dropping the demand was rejected without a trial: a call from before the hole can still be open, and changes the pairing of the next reply.
+
+`TestOpaqueCallAfterAHoleNamesItOnlyIfItsConnectionSentBytesInIt` has three silent connections, which fail without the change, and three with bytes in the hole, which must name it.
+The hole is still named if the connection sent bytes in it, has no packet within the longest activation before the call, or closes in the call's tile.

@@ -104,3 +104,41 @@ func TestTileBesideAHoleInALongCallIsUnchangedOrNamesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestOpaqueCallAfterAHoleNamesItOnlyIfItsConnectionSentBytesInIt(t *testing.T) {
+	t.Parallel()
+	sendNothing := func(*session) {}
+	sendCall := func(s *session) { s.sendWrite(toServer, encodeRecord(23, 90)) }
+	sendReply := func(s *session) { s.sendWrite(toClient, encodeRecord(23, 70)) }
+	sendExchange := func(s *session) { s.sendRecords(90, 70) }
+	for name, test := range map[string]struct {
+		beforeHole, inHole func(*session)
+		isInterrupted      bool
+	}{
+		"idle connection":           {sendExchange, sendNothing, false},
+		"unused connection":         {sendNothing, sendNothing, false},
+		"call open across the hole": {sendCall, sendNothing, false},
+		"call in the hole":          {sendExchange, sendCall, true},
+		"reply in the hole":         {sendCall, sendReply, true},
+		"exchange in the hole":      {sendExchange, sendExchange, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tap := newServerTap(t, opaquePort)
+			s := tap.newSession(20*millisecond, 1, 2)
+			s.openConnection()
+			for _, send := range []func(*session){test.beforeHole, test.inHole, sendExchange} {
+				s.advanceTime(3 * time.Second)
+				send(s)
+			}
+			start := tap.frames[0].Time
+			hole := timeline.Range{Start: start + int64(5500*millisecond), End: start + int64(6500*millisecond)}
+			tile := timeline.TileAt(tap.frames[len(tap.frames)-1].Time)
+			actual, expected := tap.decodeBesideHole(tile, hole), describeEvents(tap.decodeBesideHole(tile, timeline.Range{}))
+			if isInterrupted := len(actual.Interruptions) > 0; isInterrupted != test.isInterrupted {
+				t.Errorf("Interruptions is %v, expected a hole: %t", actual.Interruptions, test.isInterrupted)
+			} else if !isInterrupted && describeEvents(actual) != expected {
+				t.Errorf("the events are\n%sexpected\n%s", describeEvents(actual), expected)
+			}
+		})
+	}
+}

@@ -104,6 +104,9 @@ func (c *connectionDecoder) findEarlierStart(first int, demand dissect.Demand) (
 	limit, isRequired := -timeline.CountTiles(demand.History), c.requiresHistory(demand)
 	for remaining := max(1, slices.Index(c.session.Parts, c.current)); remaining > 0 && first > limit && c.mayReplayBeyond(first, isRequired); {
 		previous, found := c.findPreviousPart(first, limit, demand.LacksCall && !hasPackets)
+		if !found && demand.IsRequired && !demand.LacksCall {
+			previous, found = c.findPartBeforeHole(previous, limit)
+		}
 		if first = previous; !found {
 			break
 		}
