@@ -17,6 +17,8 @@ A fault that consists mostly of such calls becomes one of the path, and the rule
 | Blame the end that is silent | Not built. A caller with one peer is silent whichever end fails. |
 
 If one pair of hosts is all the evidence and the receiver communicates, the incident names the receiver at half the confidence, and its evidence names the other end.
+That at first applied to blocked TCP flows too. An independent tester (a model) of the fixes showed the regression: a full accept queue with one caller fell from 0.98 to 0.49, although the server's tap held the SYNs.
+A symptom does not say whether a blocked packet has arrived, so the rule now covers only undelivered calls (`TestBlockedHandshakesOfOneCallerAreNotDoubted`).
 
 **Tuned on** 101 workloads of 12 hosts with 221 faults: seeds 104008 and 110001 to 110006 of the random application and 110001 to 110003 of the signalling one in every outage, and 110008.
 

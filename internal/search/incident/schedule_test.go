@@ -386,3 +386,14 @@ func TestRecurringBriefStallsAreAnIncidentOnlyAboveTheOrdinaryShare(t *testing.T
 		}
 	}
 }
+
+func TestBlockedHandshakesOfOneCallerAreNotDoubted(t *testing.T) {
+	site := newTestSite(timeline.Range{Start: origin, End: origin + 60*second})
+	for interval := range int64(60) {
+		site.addWork("h", "", origin+interval*second, 4, 0)
+	}
+	actual := describeIncidents(site.groupSymptoms(makeSeries(index.PendingHandshake, "h", "a", "", 10, 20, 15)))
+	if expected := []string{"link_interrupted h at 10: 150, follows 0, confident true"}; !slices.Equal(actual, expected) {
+		t.Errorf("the incidents are %q, expected %q", actual, expected)
+	}
+}

@@ -92,15 +92,15 @@ func (s *suspect) listSymptomsNear(span timeline.Range) []*Symptom {
 	return s.symptoms[searchFinding(s.symptoms, span.Start-bucketMargin):searchFinding(s.symptoms, span.End+bucketMargin)]
 }
 
-// findSolePeer returns the other end of all but stray blocked flows of f, if the host of f communicates meanwhile. The captures then show a fault
-// between the two, and not which has it. It returns "" if there are several, or if a tap shows the host dropping the packets.
+// findSolePeer returns the caller of all but stray requests of f, if those are undelivered calls and the host of f communicates meanwhile. The
+// captures then show a fault between the two, and not which has it. Otherwise it returns "": the packets of a blocked flow can have reached the host.
 func (f *fault) findSolePeer() string {
 	if f.category != pathCategory || len(f.hosts) != 1 || f.lacksCapture() || f.isSilent(f.suspect.countSuccesses) {
 		return ""
 	}
 	counts := map[string]int64{}
 	for _, symptom := range f.symptoms {
-		if symptom.Sign != index.Disconnected && symptom.listenerName == "" {
+		if symptom.Sign == index.Undelivered {
 			counts[symptom.WitnessName] += symptom.RequestCount
 		}
 	}
