@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/export"
 )
@@ -33,7 +34,8 @@ func (a *answerChecker) checkExports(ctx context.Context) error {
 		if answer.ModelVersion != o.model.Version() || !event.Final && answer.Status != trace.Complete {
 			continue
 		}
-		actualBytes := agentStateDetail.ReplaceAll(answer.AppendJSON(nil), []byte("$1"))
+		answer.Missing = removeAgentStates(answer.Missing)
+		actualBytes := agentStateDetail.ReplaceAll(answer.AppendJSON(nil), []byte("$1")) // links have missing ranges too
 		expected, err := o.engine.Explain(ctx, asQuery.Query)
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeSearch(event), err)
@@ -43,4 +45,18 @@ func (a *answerChecker) checkExports(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// removeAgentStates returns list without what agentStateDetail matches, and merges the ranges that differed only in that. A collector
+// gives all unflushed ranges of a host in an answer one detail, but a bundle has the detail of each read.
+func removeAgentStates(list []trace.Missing) []trace.Missing {
+	var ranges []timeline.Missing
+	for _, missing := range list {
+		next := timeline.Missing{Host: missing.Host, Range: getMissingRange(missing), Reason: timeline.Reason(missing.Reason)}
+		if next.Reason != timeline.NotFlushed {
+			next.Detail = missing.Detail
+		}
+		ranges = append(ranges, next)
+	}
+	return trace.ConvertMissing(timeline.NormalizeMissing(ranges))
 }
