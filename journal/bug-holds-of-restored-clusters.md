@@ -19,3 +19,9 @@ Each test is in `archive/holds_test.go`, and failed before.
 The copies lack derived records, which are computed again if the originals are gone. A backup without indexes, of an earlier version, can bring back a hold that was released just before the recovery.
 
 **What remains.** Time that its writer deletes before the copy is made, usually within a minute of the hold. A successor does not take the removals and preferences of a skipped backup.
+
+## `batch-second-recovery-drops-recreated-hold`
+
+Found by an independent tester (a model) of the storage fixes. A restoration added no `Change`, so the next backup gave a recreated hold the index of its old release, and a second recovery on a survivor without that restoration dropped it.
+The restoration of a released hold now records a `Change`, which takes one of the 1,024 entries. *Omitting the index* was rejected by reasoning: a `Change` does not say whether it is a release, and a hold without an index returns after a later release.
+`TestSecondRecoveryKeepsAHoldThatTheFirstHasRestored` failed before, and has that later release as its converse.

@@ -13,3 +13,9 @@ It now requires that order within each of the two groups, and that no model of t
 
 **Not fixed.** A test cluster that runs on after its original is lost, and releases a hold or removes an epoch, leaves the same objects as a migration that does so. Keeping the hold in both would undo the documented release of a migration.
 Only a declaration by the operator could tell them apart.
+
+## `batch-future-capture-demotes-migrated-model`
+
+A regression of this fix, found by an independent tester (a model) of the storage fixes. Both clusters of a migration had the time of a clock that was ahead, so their latest times were equal, and the old model applied after a restore.
+The comparison now ignores, host by host, the spans that both have and that end after the fork's backup was written. *Any host with later time makes a migration* was rejected by reasoning: a test cluster that imports an old capture of a new host would then
+replace production's model. `TestInheritedFutureCaptureDoesNotMakeAMigrationATrial` failed before in its three migrations, and has two such tests as its converse. Future time that only one cluster has still counts for that cluster.

@@ -208,7 +208,8 @@ func (b StoredBackup) getPrecedence(all []StoredBackup) int {
 // itself. The source of a migration can run longer too, but its agents have moved.
 func (b StoredBackup) isTrial(all []StoredBackup) bool {
 	return slices.ContainsFunc(all, func(source StoredBackup) bool {
-		return b.isForkOf(source) && source.getCaptureEnd() >= b.getCaptureEnd() && !slices.ContainsFunc(all, source.isForkOf)
+		return b.isForkOf(source) && !slices.ContainsFunc(all, source.isForkOf) &&
+			source.getCaptureEnd(b.Backup, b.WrittenAt) >= b.getCaptureEnd(source.Backup, b.WrittenAt)
 	})
 }
 
@@ -217,11 +218,15 @@ func (b StoredBackup) isForkOf(other StoredBackup) bool {
 	return isSource && !b.outlasts(other)
 }
 
-// getCaptureEnd returns the end of the latest archived or expired time.
-func (b Backup) getCaptureEnd() (end int64) {
-	for _, host := range b.Hosts {
-		if len(host.Spans) > 0 {
-			end = max(end, host.Spans[len(host.Spans)-1].End)
+// getCaptureEnd returns the end of the latest archived or expired time. It ignores each span that ends after now, at the same time as a
+// span of its host in other: both clusters have that from a clock that was ahead, so it does not show which one has the agents.
+func (b Backup) getCaptureEnd(other Backup, now int64) (end int64) {
+	for name, host := range b.Hosts {
+		for _, span := range slices.Backward(host.Spans) {
+			if span.End <= now || !slices.ContainsFunc(other.Hosts[name].Spans, func(shared Span) bool { return shared.End == span.End }) {
+				end = max(end, span.End)
+				break
+			}
 		}
 	}
 	return end

@@ -19,7 +19,7 @@ type Request struct {
 	Result    json.RawMessage `json:"result"`     // the response, which a repeated request gets too
 }
 
-// Change is a command with a Request that has taken effect.
+// Change is a command with a Request that has taken effect, or the restoration of a released hold.
 type Change struct {
 	Object    string
 	Index     uint64
@@ -82,12 +82,17 @@ func (s *State) admitRequest(command Command) bool {
 	if isRepeated || s.IsOutdated(command) || command.RemoveEpoch != nil && s.CheckRemoval(*command.RemoveEpoch) != nil {
 		return false
 	}
+	s.recordChange(command, *request)
+	return true
+}
+
+// recordChange appends the Change of command, before command takes effect.
+func (s *State) recordChange(command Command, request Request) {
 	if len(s.Changes) == maxChangeCount {
 		s.ForgottenIndex, s.Changes = s.Changes[0].Index, s.Changes[1:]
 	}
 	s.recordRepeatedHold(command)
 	s.Changes = append(slices.Clip(s.Changes), Change{command.NameObject(), s.Index, request.ID, request.Result})
-	return true
 }
 
 // recordRepeatedHold updates RepeatedHolds before command takes effect.

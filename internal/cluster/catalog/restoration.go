@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -118,11 +119,19 @@ func (s *State) applyRestoration(restoration Restoration) {
 		period.Index = s.Index // the other index is of another log
 		s.Archive.Periods[start] = period
 	}
-	s.Holds = mergeHolds(s.Holds, removeMatches(restoration.Holds, func(hold api.Hold) bool {
+	var holds []api.Hold
+	for _, hold := range restoration.Holds {
 		index := s.getHoldIndex(hold.ID)
-		isReleased := index > 0 && !slices.ContainsFunc(s.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID })
-		return isReleased && (index > s.RecoveryIndex || !slices.Contains(restoration.RecreatedHoldIDs, hold.ID))
-	}))
+		if isReleased := index > 0 && !slices.ContainsFunc(s.Holds, func(existing api.Hold) bool { return existing.ID == hold.ID }); isReleased {
+			if index > s.RecoveryIndex || !slices.Contains(restoration.RecreatedHoldIDs, hold.ID) {
+				continue
+			}
+			// Without this Change, Backup.HoldIndexes would have the index of the release.
+			s.recordChange(Command{AddHold: &hold}, Request{ID: fmt.Sprintf("restoration %d", s.Index)})
+		}
+		holds = append(holds, hold)
+	}
+	s.Holds = mergeHolds(s.Holds, holds)
 	s.markInherited(restoration.InheritedModels)
 	for _, model := range restoration.Models {
 		s.Models = insertModel(s.Models, model)

@@ -330,3 +330,58 @@ func TestAttachmentWithoutABackupOutlastsTheUpgrade(t *testing.T) {
 		t.Error("a part of the first restoration counts as an attachment")
 	}
 }
+
+func TestInheritedFutureCaptureDoesNotMakeAMigrationATrial(t *testing.T) {
+	archiveTime := func(state *State, host string, epoch uint64, period int) *State {
+		span := getModelPeriod(period)
+		claim := Claim{Epoch: api.Epoch{Host: host, ID: epoch, Start: span.Start, End: span.End}, Version: state.Hosts[host].Version}
+		addition := ArchiveAddition{Captured: []EpochRanges{{host, epoch, []timeline.Range{span}}}}
+		return applyNext(state, Command{Claim: &claim}, Command{Archive: &ArchiveUpdate{Add: &addition}})
+	}
+	now := getModelPeriod(5).Start
+	source := archiveTime(archiveTime(restoreAll(t, newTestState("source")), "host", 1, 2), "ahead", 2, 9)
+	for _, test := range []struct {
+		host    string
+		period  int
+		isTrial bool
+	}{{"host", 3, false}, {"ahead", 3, false}, {"new", 3, false}, {"host", 1, true}, {"new", 1, true}} {
+		fork := archiveTime(restoreAll(t, newTestState("fork"), storeBackup(source, now)), test.host, 3, test.period)
+		backups := []StoredBackup{storeBackup(fork, now+1), storeBackup(source, now+2)}
+		if isTrial := backups[0].isTrial(backups); isTrial != test.isTrial {
+			t.Errorf("with period %d of host %q, isTrial is %t, expected %t", test.period, test.host, isTrial, test.isTrial)
+		}
+	}
+}
+
+func TestSecondRecoveryKeepsAHoldThatTheFirstHasRestored(t *testing.T) {
+	applyRequest := func(state *State, command Command) *State {
+		command.Request = &Request{ID: fmt.Sprint(state.Index), BaseIndex: state.Index}
+		return applyNext(state, command)
+	}
+	recordRecovery := func(state *State, recoveredAt int64) *State {
+		recovered := *state
+		recovered.Index++
+		recovered.RecoveryIndex = recovered.Index
+		recovered.Recoveries = append(slices.Clip(state.Recoveries), Recovery{Time: recoveredAt, Index: recovered.Index})
+		return &recovered
+	}
+	restoreOwn := func(state, source *State) *State {
+		backup := storeBackup(source, 1)
+		merged := MergeBackups([]StoredBackup{backup}, timeline.MaxTime)
+		state.AddRevised(&merged, backup)
+		return applyNext(state, listRestorations(t, state, merged, false, state.Archive.Ancestry)...)
+	}
+	create, release := Command{AddHold: &api.Hold{ID: "hold"}}, Command{ReleaseHold: "hold"}
+	released := applyRequest(applyRequest(restoreAll(t, newTestState("cluster")), create), release)
+	survivor := recordRecovery(released, 1)
+	restored := restoreOwn(survivor, applyRequest(released, create))
+	if len(restored.Holds) != 1 {
+		t.Fatalf("the holds after the first recovery are %v, expected one", restored.Holds)
+	}
+	if holds := restoreOwn(recordRecovery(survivor, 2), restored).Holds; len(holds) != 1 {
+		t.Errorf("the holds of a survivor without the restoration are %v, expected one", holds)
+	}
+	if holds := restoreOwn(recordRecovery(applyRequest(restored, release), 2), restored).Holds; len(holds) != 0 {
+		t.Errorf("the holds of a survivor with a later release are %v, expected none", holds)
+	}
+}

@@ -47,7 +47,7 @@ type State struct {
 	// Archive is nil until a leader with an archive has attached it.
 	Archive *Archive `json:",omitempty"`
 
-	// RecoveryIndex is the index of the last command with IsRecovery. No command's effect depends on it.
+	// RecoveryIndex is the index of the last command with IsRecovery.
 	RecoveryIndex uint64 `json:",omitempty"`
 	// Recoveries are those that led to this state, the earliest first. No command's effect depends on it.
 	Recoveries []Recovery `json:",omitempty"`
