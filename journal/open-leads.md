@@ -14,4 +14,3 @@ Each was seen once, or only read in the code, by an independent tester (a model)
 **Other**
 - The gap before a new spool's takeover later reads `expired`. By reading, that is bug-lost-spool-never-expires.md: the previous spool may have had packets there.
 - The import of a grown file with an identical overlap exits 2, and stores the rest. Acknowledging equal packets was rejected by reasoning: they would still belong to the earlier import, so its expiry or removal would delete a part of an import that had exited 0. The later epoch would have to take that time.
-- `long-wait-reads` did not show in 28 pairs of queries, and may be stale.
