@@ -48,6 +48,7 @@ def main() -> int:
     parser.add_argument("binaries", type=Path, help="directory with kilntrace and kilnsim")
     parser.add_argument("seeds", type=int, nargs="+")
     parser.add_argument("--output", type=Path, help="keeps the history and logs of each seed that fails (default: a temporary directory)")
+    parser.add_argument("--keep", action="store_true", help="keeps those of the seeds that pass too")
     parser.add_argument("--previous", type=Path, help="directory with the executables of an earlier release, from which each seed upgrades")
     parser.add_argument("--safety-only", action="store_true", help="checks only what holds on a busy machine: no loss, and no wrong final result")
     parser.add_argument("--parallel", type=int, default=1, help="number of seeds that run at once (default: 1)")
@@ -79,7 +80,7 @@ def main() -> int:
             print(f"  {rule}, {len(messages)} times: {messages[0][-700:]}", flush=True)
         if report["violations"]:
             failure_count += 1
-        else:
+        elif not options.keep:
             shutil.rmtree(directory)
     for name, value in sorted({**counts, **maxima}.items()):
         print(f"{value:10.6g}  {name}")

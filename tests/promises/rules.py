@@ -5,6 +5,7 @@ import re
 import subprocess
 
 from access import check_access
+from consistency import check_consistency
 from schedule import is_final
 from workload import SECOND, parse_time
 
@@ -227,3 +228,5 @@ def check_history(schedule) -> None:
         check_truth(schedule, answers, oracle)
     check_other_events(schedule)
     check_access(schedule)
+    if not schedule.is_safety_only:
+        check_consistency(schedule)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import access
 from cluster import Cluster, Collector, run_shell, wait_until
+from consistency import record_reads
 from workload import SECOND, Workload, format_time, parse_time
 
 # The lengths of these lists are coprime, so consecutive seeds take each combination in turn.
@@ -326,3 +327,5 @@ class Schedule:
             queries_path.write_text(json.dumps(query))
             result = self.cluster.run_command("export", "--queries", queries_path, "--format", "bundle", "--output", bundle, role="reader")
             self.cluster.record({"kind": "export", "phase": phase, "path": str(bundle), "code": result.returncode, "stderr": result.stderr})
+        if not self.is_safety_only:
+            record_reads(self, phase)
