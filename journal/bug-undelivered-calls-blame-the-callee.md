@@ -25,3 +25,12 @@ A symptom does not say whether a blocked packet has arrived, so the rule now cov
 **Tests.** `TestLateOrLostCallIsOfThePathOnlyIfTheCalleeWasTimely`, `TestHealthyHostBesideAFaultIsNoIncident`, and `TestSenderOfLostDatagramRepliesIsNotSlow`, which was an expected failure.
 
 **Cost.** One integer for each peer and component of an entry, and a flag of a symptom, so the index is built again. A link that is only slow has the kind `link_interrupted`.
+
+**Unused seeds.** 120001 to 120008 of the random application and 120001 and 120002 of the signalling one, in every outage and `no-fault`: 12 hosts at 1,000 messages/s, 219 faults. Both programs read the same files.
+
+| | named | exact | false incidents | of those, at 0.9 or more | counts within 5%, of the exact | stated over true requests: 10%, median, 90% |
+|---|--:|--:|--:|--:|--:|---|
+| `9cb19daf` | 216 | 208 | 8 of 239 | 4 | 68 | 0.60, 1.01, 1.46 |
+| `cd451ab3`, with the other fixes of incidents | 216 | 210 | 5 of 237 | 1 | 70 | 0.62, 1.01, 1.43 |
+
+The remaining one is a `slow` callee at 0.947 in `field-links`, random seed 120005, and was not examined. The truth of a flapping link is the sum over its interruptions, which counts a request several times. No change aimed at the counts.

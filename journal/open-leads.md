@@ -7,7 +7,6 @@ Each was seen once, or only read in the code, by an independent tester (a model)
 - In the same run, `record-agent-restart-blames-healthy-host` had partial answers about healthy time, and four cases with real programs named other components. All held on a quiet machine; starved programs may really have been slow.
 - The scripts of the spent deadline and of the slow body each failed once at a load average near 190.
 - Under overload, a `partial` result stated `host_unreachable` at 0.984 for an interrupted link, before unindexed time stopped counting as silence.
-- Seed 104008 of the random application has three false incidents at 0.9 or more.
 - Under a mirror port, a dead host whose link stays up hears the datagrams of other taps, so a quiet caller of it may be named as disconnected.
 - The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident. A PostgreSQL CancelRequest reads as `aborted`.
 

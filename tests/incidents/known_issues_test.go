@@ -27,6 +27,21 @@ func TestRequestWhoseEventsMeetAFaultCountsOnce(t *testing.T) {
 	})
 }
 
+// The calls that meet the second fault are divided between the hung component and its hidden caller.
+func TestHangWithFewFailuresIsAnIncident(t *testing.T) {
+	t.Parallel()
+	incidents, faults := listIncidents(t, scenario.Options{Application: "random", Scenario: "hidden-hang", HostCount: 12, HostRate: 300, Seed: 110006, ProfileMessages: 50_000})
+	actual := scoreIncidents(incidents, faults)
+	if actual.namedCount == 0 {
+		t.Fatalf("the incidents are %+v, expected one of %+v", incidents, faults[0])
+	}
+	testutil.ExpectFailure(t, "incident-grouping", func(t testing.TB) {
+		if actual.namedCount < actual.faultCount {
+			t.Errorf("the incidents are %+v, expected one for each of %+v", incidents, faults)
+		}
+	})
+}
+
 // The gateway calls two services in parallel. One call times out after 100 ms, and the other is answered after 300 ms.
 func TestTimingOfAFailedRequestHasItsFailedCall(t *testing.T) {
 	newStep := func(id, parent, kind, from, to string, at time.Duration, after ...string) trace.Step {
