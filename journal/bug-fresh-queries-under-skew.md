@@ -75,3 +75,9 @@ with seed 31. With 22 hosts every build is overloaded, so smaller sites were run
 - Undoing the postponement, the narrower `IsShedding` or the preliminary entries gains nothing.
 - The best lead is B with the shorter lag and fewer hot hosts. `minHotSolveTime` is compared with elapsed time, which a shared core inflates. Three runs do not establish it.
 - In one profile each, deltas took 30% of the time in `7b392ee0` and 33% afterwards, and `findLatestClock` 19% and 25%. No variant undid the changes of the engine.
+
+## A regression: the order of searches changed an answer
+
+An independent tester (a model; the last fixes) showed that a `complete` answer depended on earlier queries, in 17 of 50 generated cases. If a datagram repeats after about the skew, the search near the probe and that at the offset find different events, and `skewedTiles` chose between them.
+Datagrams are now always searched near the probe first. That is stable, but joins such a datagram with its repetition, as before (5.5). Searching at the offset first would join it rightly, but would make every healthy lookup measure a clock; it was not built.
+`TestJoinOfARepeatedDatagramUnderSkewIgnoresEarlierQueries` failed without the fix, and the tester's script now holds.

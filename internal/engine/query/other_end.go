@@ -31,7 +31,8 @@ func (e *Engine) IsSkewed(host deployment.HostIndex, instant int64) bool {
 func (r *hostReader) findOtherEnd(probe stitch.Probe) (event *wire.Event, isAtOffset bool, err error) {
 	if probe.Radius > timeline.TileLength {
 		earlier := r.dependencies
-		if r.engine.reproducibleReads || !r.engine.IsSkewed(r.host, probe.Time) {
+		// Both searches can find a repetition of a datagram, so their order must not depend on earlier queries.
+		if probe.Digest != 0 || r.engine.reproducibleReads || !r.engine.IsSkewed(r.host, probe.Time) {
 			near := probe
 			near.Radius = timeline.TileLength
 			if event, err = r.findEvent(near, false); event != nil || err != nil {

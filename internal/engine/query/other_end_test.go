@@ -72,3 +72,31 @@ func TestDatagramMissedInTheFirstTrafficUnderSkewIsRecoveredOnce(t *testing.T) {
 		t.Errorf("the host has %d events of 4 datagrams", eventCount)
 	}
 }
+
+// The sender restarts after about the skew, so a repetition lies at the time of the first datagram at the other tap.
+func TestJoinOfARepeatedDatagramUnderSkewIgnoresEarlierQueries(t *testing.T) {
+	const firstTime, restartDelay = 55050 * millisecond, 1250 * millisecond
+	site, _, inner := newJourneySite(t, journeytest.BinaryUDP, 2*millisecond)
+	site.Offsets[journeytest.Timetable] = -1200 * millisecond
+	for index := range 200 {
+		sendAlarms(inner, 46*second+time.Duration(index)*100*millisecond, journeytest.BothTaps, 1000+index)
+	}
+	restarted := site.Connect(45*second, journeytest.Timetable)
+	sendAlarms(restarted.WithSequence(1), firstTime, journeytest.BothTaps, 7, 8, 9)
+	sendAlarms(restarted.WithSequence(1), firstTime+restartDelay, journeytest.BothTaps, 7, 8, 9)
+	engine := site.NewEngine()
+	explainInstant := func(offset time.Duration) []byte {
+		start := trace.Time(journeytest.StartTime + int64(offset))
+		answer, err := engine.Explain(t.Context(), trace.Query{Start: start, End: start + trace.Time(millisecond), Host: journeytest.Gateway.String()})
+		testutil.NoError(t, err)
+		if len(answer.Traces) == 0 {
+			t.Fatalf("the answer about %v has no trace", offset)
+		}
+		return answer.AppendJSON(nil)
+	}
+	expected := explainInstant(firstTime)
+	explainInstant(49 * second)
+	if actual := explainInstant(firstTime); !bytes.Equal(actual, expected) {
+		t.Errorf("after another query, the answer is %s\nexpected %s", actual, expected)
+	}
+}
