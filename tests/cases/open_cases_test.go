@@ -8,4 +8,6 @@ var openCases = []openCase{
 	{bug: "unregistered-agent", name: "core-unregistered-agent-changes-complete-answers", isRace: true},
 	{bug: "incident-hosts", name: "engine-serial-worker-is-stalled-incident", isRace: true},
 	{bug: "10.5", name: "round3/known-06-fresh-queries-refused-under-skew", isRace: true},
+	{bug: "incident-hosts", name: "batch-slow-reader-blames-server", isRace: true},
+	{bug: "5.5", name: "last-skewed-first-traffic-hides-hole"},
 }
