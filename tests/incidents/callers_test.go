@@ -125,6 +125,15 @@ func TestIncidentOfCallsThatTheCallerEndsOrOmits(t *testing.T) {
 				j.sendReply(j.outer, delay, "ServerError")
 			}
 		}, []string{"app-2 stalled 120"}},
+		"a gateway that fails by itself during one of its long polls": {func(j *journey, position int) {
+			if position == 0 {
+				const pollInterval = 7 * time.Second
+				for _, start := range []time.Duration{-time.Second / 2, pollInterval - time.Second/2} {
+					j.sendReply(j.sendCall(start), start+pollInterval-requestInterval, "Ok")
+				}
+			}
+			j.sendReply(j.outer, delay, "ServerError")
+		}, []string{"app-1 failing 120"}},
 		"a gateway that fails by itself for longer than one slow call": {func(j *journey, position int) {
 			if position == 0 {
 				j.completeCall(delay, 2*time.Second)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/search/index"
 )
 
@@ -177,7 +178,7 @@ func (c callSeries) listSuspendingCalls(failing *fault) []*Symptom {
 }
 
 // listBlockingCalls returns the pending calls of c that start just before failing, and end only with it. It returns nil if that is too short
-// to show that their callee is silent.
+// to show that their callee is silent, or if the caller also awaits such calls while it does not fail, as with long polls.
 func (c callSeries) listBlockingCalls(failing *fault) (blocking []*Symptom) {
 	if failing.getInnerIntervals().IsEmpty() {
 		return nil
@@ -188,7 +189,18 @@ func (c callSeries) listBlockingCalls(failing *fault) (blocking []*Symptom) {
 			blocking = append(blocking, symptom)
 		}
 	}
+	if len(blocking) > 0 && c.hasAdjacentWait(blocking[0], span) {
+		return nil
+	}
 	return blocking
+}
+
+// hasAdjacentWait reports whether a pending call of c lies wholly outside span, and within maxRecurrence of blocking.
+func (c callSeries) hasAdjacentWait(blocking *Symptom, span timeline.Range) bool {
+	return slices.ContainsFunc(c.symptoms, func(other *Symptom) bool {
+		return other.OpenCount == 0 && other.End < span.Start && other.End > blocking.Start-maxRecurrence ||
+			blocking.OpenCount == 0 && other.Start > span.End && other.Start < blocking.End+maxRecurrence
+	})
 }
 
 // findOwner returns the fault of the first of symptoms that belongs to one, or nil.
