@@ -49,7 +49,7 @@ type RecordFetcher interface {
 const recordFormat = 12
 
 // decisionsFormat is recordFormat for the column Decisions alone.
-const decisionsFormat = 14
+const decisionsFormat = 15
 
 // tilesPerSlot is the number of tiles in a stored record.
 const tilesPerSlot = timeline.Tile(timeline.SlotLength / timeline.TileLength)

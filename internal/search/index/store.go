@@ -18,7 +18,7 @@ import (
 )
 
 // formatVersion increases when the files or their meaning change. Older files are ignored until they expire.
-const formatVersion = 17
+const formatVersion = 18
 
 // sectionHeaderSize is the size of the length and the CRC-32C, both little-endian, before each section.
 const sectionHeaderSize = 8
