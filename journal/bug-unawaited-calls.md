@@ -19,3 +19,6 @@ fanout, get their paths only in the search for waits. That takes no message of a
 **Test.** Six of the seven rows of `TestReplyThatLeavesAStatedCallOpen` failed before. The row with a late reply held already.
 
 **Cost.** None measured. Only runs without a plausible path have the new paths.
+
+One of 10,000 generated wire variants (seed 124720) newly fails. The caller's clock steps back by 135 ms between a call and its reply, and the solver then sees no reply to the next call, which was aborted.
+Its caller fails 232 ms later. That call is now stated as a timeout, and was `aborted` before. The variant also states the first call as `unanswered`; why was not traced. No fix was tried.
