@@ -81,3 +81,15 @@ with seed 31. With 22 hosts every build is overloaded, so smaller sites were run
 An independent tester (a model; the last fixes) showed that a `complete` answer depended on earlier queries, in 17 of 50 generated cases. If a datagram repeats after about the skew, the search near the probe and that at the offset find different events, and `skewedTiles` chose between them.
 Datagrams are now always searched near the probe first. That is stable, but joins such a datagram with its repetition, as before (5.5). Searching at the offset first would join it rightly, but would make every healthy lookup measure a clock; it was not built.
 `TestJoinOfARepeatedDatagramUnderSkewIgnoresEarlierQueries` failed without the fix, and the tester's script now holds.
+
+## A second regression: a repetition falsified the offset
+
+The same tester showed that with a period of 2.5 s and a skew of 0.5 s, 3 of 8 `complete` answers lost the callee's half. The search for an earlier repetition covered only 2.1 s, and so missed the true copy.
+
+| Option | Result |
+|---|---|
+| Search twice as far for a repetition. | Chosen. None of 940 generated answers that `9cb19daf` has right is wrong. **14 with a period near the skew stay `complete` and split, where it was `partial`** (5.5). |
+| Never search a datagram at the offset. | All answers as at `9cb19daf`, which also loses about 170 joins of 500. 12 of 16 fresh queries await too long again. |
+| Run `nameWrappedSkew` after a search at the offset. | 12 of 16 await too long. |
+
+`TestPeriodicDatagramsUnderSkewKeepBothEnds` failed without it. The tester's script holds. Its expected failure also shows without the search at the offset, so the 14 have no test of their own.

@@ -73,7 +73,7 @@ func (r *hostReader) findEventAtOffset(probe stitch.Probe) (*wire.Event, error) 
 		} else if err != nil || probe.Digest == 0 {
 			return event, err
 		}
-		shifted.Time, shifted.Radius = event.Time-probe.Radius/2-1, probe.Radius/2
+		shifted.Time, shifted.Radius = event.Time-probe.Radius-1, probe.Radius
 		if repetition, err := r.findEvent(shifted, true); repetition != nil || err != nil {
 			return nil, err
 		}

@@ -100,3 +100,30 @@ func TestJoinOfARepeatedDatagramUnderSkewIgnoresEarlierQueries(t *testing.T) {
 		t.Errorf("after another query, the answer is %s\nexpected %s", actual, expected)
 	}
 }
+
+// checkPeriodicDatagrams sends equal alarms with equal sequence numbers in each period, and requires that a complete answer has both taps.
+func checkPeriodicDatagrams(t testing.TB, period, skew time.Duration) {
+	const firstTime, periodCount = 55050 * millisecond, 5
+	site, _, inner := newJourneySite(t, journeytest.BinaryUDP, 2*millisecond)
+	site.Offsets[journeytest.Timetable] = skew
+	for index := range time.Duration(periodCount) {
+		sendAlarms(inner.WithSequence(1), firstTime+index*period, journeytest.BothTaps, 7, 8, 9)
+	}
+	for index := range time.Duration(periodCount) {
+		start := firstTime + index*period
+		answer := site.Explain(start, start+millisecond, trace.Query{Host: journeytest.Gateway.String()})
+		if answer.Status == trace.Complete && (len(answer.Traces) != 1 || len(answer.Traces[0].Steps[0].Evidence) != 2) {
+			t.Errorf("period %v, skew %v: the complete answer about %v lacks a tap: %s", period, skew, start, journeytest.DescribeAnswer(answer))
+		}
+	}
+}
+
+func TestPeriodicDatagramsUnderSkewKeepBothEnds(t *testing.T) {
+	for _, period := range []time.Duration{1200 * millisecond, 1900 * millisecond, 2200 * millisecond, 2500 * millisecond} {
+		for _, skew := range []time.Duration{-1100 * millisecond, -500 * millisecond, 500 * millisecond} {
+			checkPeriodicDatagrams(t, period, skew)
+		}
+	}
+	// From half the period on, a repetition is nearer than the copy.
+	testutil.ExpectFailure(t, "5.5", func(t testing.TB) { checkPeriodicDatagrams(t, 2200*millisecond, 1700*millisecond) })
+}
