@@ -10,4 +10,5 @@ var openCases = []openCase{
 	{bug: "10.5", name: "round3/known-06-fresh-queries-refused-under-skew", isRace: true},
 	{bug: "incident-hosts", name: "batch-slow-reader-blames-server", isRace: true},
 	{bug: "5.5", name: "last-skewed-first-traffic-hides-hole"},
+	{bug: "5.7", name: "round3/known-49-loss-at-both-taps-leaves-no-gap"},
 }
