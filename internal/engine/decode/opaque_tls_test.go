@@ -3,10 +3,12 @@ package decode
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/flow"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
@@ -138,13 +140,10 @@ func (c *tlsConnection) sendPackets(s *session, random *rand.Rand) (exchanges []
 
 func TestGeneratedTLSConnectionHasExactlyItsCallsAndReplies(t *testing.T) {
 	t.Parallel()
-	template, failureCount := newServerTap(t, opaquePort), 0
+	template, failureCount, undoubtedCount := newServerTap(t, opaquePort), 0, 0
 	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(110000+seed, 1))
 		connection := generateTLSConnection(random)
-		if connection.isUndecidable() {
-			continue
-		}
 		tap := &serverTap{TB: t, decoder: template.decoder, port: opaquePort}
 		if random.IntN(2) == 1 {
 			tap.host = 1
@@ -159,7 +158,11 @@ func TestGeneratedTLSConnectionHasExactlyItsCallsAndReplies(t *testing.T) {
 			}
 		}
 		actual, expected := fmt.Sprint(describeExchanges(result), replies, result.Causes), fmt.Sprint(strings.Join(exchanges, " "), expectedReplies, []string{})
-		if actual != expected {
+		if actual != expected && connection.isUndecidable() {
+			if !slices.ContainsFunc(result.Events, func(event wire.Event) bool { return event.IsBodyUnfinished || event.IsCallAmbiguous }) {
+				undoubtedCount++
+			}
+		} else if actual != expected {
 			if failureCount++; failureCount <= 10 {
 				t.Errorf("seed %d, %+v: %s, expected %s", seed, connection, actual, expected)
 			}
@@ -168,6 +171,13 @@ func TestGeneratedTLSConnectionHasExactlyItsCallsAndReplies(t *testing.T) {
 	if failureCount > 0 {
 		t.Errorf("%d connections are misread", failureCount)
 	}
+	checkUndoubted := func(t testing.TB, maxCount int) {
+		if undoubtedCount > maxCount {
+			t.Errorf("%d undecidable connections are misread without a doubt, expected at most %d", undoubtedCount, maxCount)
+		}
+	}
+	checkUndoubted(t, 260) // the bound of the known issue
+	testutil.ExpectFailure(t, "tls-tickets", func(t testing.TB) { checkUndoubted(t, 0) })
 }
 
 func TestOpaqueCallInASYNHasItsReply(t *testing.T) {
