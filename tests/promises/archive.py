@@ -92,7 +92,7 @@ class ArchiveSchedule(Schedule):
         super().run()
         cluster = self.cluster
         self.archive_fault.join()
-        wait_until(self.is_evicted, "the collectors have evicted every segment that is not held", 180 if self.is_safety_only else 90)
+        wait_until(self.is_evicted, "the collectors have evicted every segment that is not held", 90)
         self.restart_without_caches()
         self.begin_fault("archive-outage", [])
         if self.uses_s3:

@@ -17,6 +17,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import cluster
 from archive import ArchiveSchedule
 from rules import TIMING_RULES, check_history
 from schedule import Schedule
@@ -32,6 +33,7 @@ def run_seed(binaries: Path, seed: int, directory: Path, previous: Path | None, 
     else:
         schedule = (ArchiveSchedule if seed % 4 >= 2 else Schedule)(binaries, seed, directory)
     schedule.is_safety_only = is_safety_only
+    cluster.timeout_factor = 3 if is_safety_only else 1
     for run_step in (schedule.run, schedule.cluster.stop_processes, lambda: check_history(schedule)):
         try:
             run_step()

@@ -13,13 +13,15 @@ from pathlib import Path
 
 PORT = 7400
 REQUEST_TIMEOUT = 15  # exceeds the promised 10 s, so that the history shows a late answer
+timeout_factor = 1  # of every wait; --safety-only raises it
 
 
 def run_shell(command: str) -> None:
     subprocess.run(command, shell=True, check=True)
 
 
-def wait_until(condition, description: str, timeout: float = 180) -> None:
+def wait_until(condition, description: str, timeout: float = 60) -> None:
+    timeout *= timeout_factor
     deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:

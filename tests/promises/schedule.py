@@ -144,7 +144,7 @@ class Schedule:
         """Lets a subclass replace the live agents after the replay."""
 
     def wait_for_agent(self, name: str, agent: subprocess.Popen) -> None:
-        code = agent.wait(300)
+        code = agent.wait(300 if self.is_safety_only else 120)
         del self.cluster.processes[agent]
         self.cluster.record({"kind": "agent", "name": name, "code": code, "end": time.time()})
 
