@@ -78,7 +78,7 @@ with seed 31. With 22 hosts every build is overloaded, so smaller sites were run
 
 ## A regression: the order of searches changed an answer
 
-An independent tester (a model; the last fixes) showed that a `complete` answer depended on earlier queries, in 17 of 50 generated cases. If a datagram repeats after about the skew, the search near the probe and that at the offset find different events, and `skewedTiles` chose between them.
+An independent tester (a model) of the last fixes showed that a `complete` answer depended on earlier queries, in 17 of 50 generated cases. If a datagram repeats after about the skew, the search near the probe and that at the offset find different events, and `skewedTiles` chose between them.
 Datagrams are now always searched near the probe first. That is stable, but joins such a datagram with its repetition, as before (5.5). Searching at the offset first would join it rightly, but would make every healthy lookup measure a clock; it was not built.
 `TestJoinOfARepeatedDatagramUnderSkewIgnoresEarlierQueries` failed without the fix, and the tester's script now holds.
 

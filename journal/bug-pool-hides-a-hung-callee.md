@@ -10,7 +10,7 @@ Counting those calls as failures was not built: a slow report would then be an i
 
 **Test.** Two cases of `TestIncidentOfCallsThatTheCallerEndsOrOmits`; the first replaces an expected failure. **Cost.** A wait in the entry, and a symptom for each second with such calls.
 
-**A regression.** An independent tester (a model; the last fixes) showed that a routine long poll moved a gateway's own fault to its healthy callee, at 0.5. Such a call no longer counts if another one lies within 5 s of it, wholly outside the fault.
+**A regression.** An independent tester (a model) of the last fixes showed that a routine long poll moved a gateway's own fault to its healthy callee, at 0.5. Such a call no longer counts if another one lies within 5 s of it, wholly outside the fault.
 Dropping the rule would have brought the known issue back. A hang of a callee that is also polled stays its caller's incident, as before. A third case of that test failed without the fix; the tester's script and its control hold.
 
 ## A full accept queue

@@ -33,15 +33,15 @@ A PROXY header and PostgreSQL's CancelRequest, two leads of the tester, are skip
 - I limited the replay before an unprompted burst to four earlier bursts. Four slow tickets and the handshake are five: 4 of the generated connections failed.
 - My first commit could panic on an alert in two segments, and on a sole record whose end the tap missed. Both are rows of the table test now. 60,000 generated connections with lost, cut and altered packets then gave no panic.
 - I took two padded alerts to acknowledge the same bytes. In a recording of two JDKs they cross, and a reset can replace the FIN.
-- A second tester (a model) found three regressions of my first commit, `tests/cases/batch-*`. A message of 11 bytes under TLS 1.2 has a record of 40 bytes too, and passed for a padded alert: a last reply was `aborted`, and a hung call vanished.
+- Another independent tester (a model), of the fixes, found three regressions of my first commit, `tests/cases/batch-*`. A message of 11 bytes under TLS 1.2 has a record of 40 bytes too, and passed for a padded alert: a last reply was `aborted`, and a hung call vanished.
   And any command of at most 6 bytes vanished if its server died within 1 s. Both rules now need positive evidence, and seven more rows fail without that.
-  The price is that the sole alert of the JDK's `SSLEngine`, long after the handshake, is a message again, as before this fix; `isUndecidable` now leaves those connections out.
+  The price is that the sole alert of the JDK's `SSLEngine`, long after the handshake, is a message again, as before this fix; `isUndecidable` now names those connections.
 - The second tester also showed, as before this fix, that a response in two equal records from a server without tickets was lost (`batch-equal-records-are-tickets`). Records under 55 bytes are no tickets now, nor are equal ones after which the client closes at once, unless their size fits OpenSSL. Two rows fail without that.
 
 ## Tests
 
 `TestGeneratedTLSConnectionHasExactlyItsCallsAndReplies` draws 4,000 connections (seeds from 110000) over padding, hash, retry, compatibility mode, resumption, client certificates, joined flights, 0 to 4 tickets and their timing,
-three endings, the order of the FINs, the start of the capture, the tap and the tile grid. It leaves out those that `isUndecidable` names. Before the fix, and without the late starts, 3,326 were misread; now none is.
+three endings, the order of the FINs, the start of the capture, the tap and the tile grid. Those that `isUndecidable` names are an [expected failure](second-readings-of-final-fixes.md). Of the others, before the fix, and without the late starts, 3,326 were misread; now none is.
 It also found that a server's flight in a later tile than the ClientHello was a reply without a call. Eight new rows of `TestOpaqueTellsControlDataFromMessages` and `TestOpaqueCallInASYNHasItsReply` fail without the fix; four more rows are the look-alikes.
 
 I also recorded 44 calls, 4 of them hung, for each of 20 pairs: Node.js, the JDK with and without keep-alive, and Go as clients; Node.js, the JDK's `SSLSocket` and `HttpsServer`, and Go with and without a certificate request as servers.

@@ -8,7 +8,7 @@ Each was seen once, or only read in the code, by an independent tester (a model)
 - The scripts of the spent deadline and of the slow body each failed once at a load average near 190.
 - Under overload, a `partial` result stated `host_unreachable` at 0.984 for an interrupted link, before unindexed time stopped counting as silence.
 - Under a mirror port, a dead host whose link stays up hears the datagrams of other taps, so a quiet caller of it may be named as disconnected.
-- The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident. A PostgreSQL CancelRequest reads as `aborted`.
+- The reply "no live upstreams" of nginx, or an SQL error on `opaque`, makes only the caller an incident.
 
 **Other**
 - The gap before a new spool's takeover later reads `expired`. By reading, that is bug-lost-spool-never-expires.md: the previous spool may have had packets there.

@@ -71,7 +71,7 @@ func TestStalledCallerHasNoConfidentCallToALocalInstance(t *testing.T) {
 	}
 }
 
-// Each hidden callee once had a confident failure reply, although its caller had timed out first.
+// A hidden call times out, and the call around it may have timed out first, so the hidden failure reply is uncertain.
 func TestFailureWithinAnEnclosingTimeoutIsNotConfident(t *testing.T) {
 	t.Parallel()
 	site := workloadtest.Simulate(t, scenario.Options{

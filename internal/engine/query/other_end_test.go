@@ -17,7 +17,7 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-// The copy of a message lies one skew later. Searches on both sides of each hop used to read three skews beyond the window.
+// The copy of a message lies one skew later. A search on both sides of each hop would read three skews beyond the window.
 func TestQueryUnderSkewAwaitsOnlyOneSkew(t *testing.T) {
 	t.Parallel()
 	const skew, usualReach, queryCount = 1900 * millisecond, 1500 * millisecond, 16
