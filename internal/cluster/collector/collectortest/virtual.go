@@ -21,6 +21,9 @@ import (
 // testVariable is the environment variable that names the only test of a subprocess of RunVirtual.
 const testVariable = "KILNTRACE_VIRTUAL_TEST"
 
+// subprocessTimeout only ends a test that hangs. With the race detector, the longest test takes a minute of one core.
+const subprocessTimeout = 10 * time.Minute
+
 // VirtualStart is the time at which a test under RunVirtual starts: a minute before the captures of the simulator.
 var VirtualStart = time.Date(2027, time.January, 7, 23, 59, 0, 0, time.UTC)
 
@@ -39,7 +42,7 @@ func RunVirtual(t *testing.T, test func(*testing.T)) {
 	}
 	t.Parallel()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	arguments := []string{"-test.run=" + pattern, fmt.Sprint("-test.v=", testing.Verbose()), fmt.Sprint("-test.timeout=", 3*waitTimeout)}
+	arguments := []string{"-test.run=" + pattern, fmt.Sprint("-test.v=", testing.Verbose()), fmt.Sprint("-test.timeout=", subprocessTimeout)}
 	flag.Visit(func(set *flag.Flag) {
 		if !strings.HasPrefix(set.Name, "test.") {
 			arguments = append(arguments, fmt.Sprint("-", set.Name, "=", set.Value))
