@@ -27,3 +27,22 @@ The last row was meant to show late agents: two senders were paused for 35 s, bu
 
 **Deriving late deltas first** (`d85236bb`) did no harm to a plain storm: 32% right and 1 of 782 refused, against 22% and 31 without it and the other fixes up to that commit.
 Steal was 0.1, 0.1, 0.6, 0.1, 1.2, 0.1, 0.1, 0.2 and 0.1, 0.0, 0.1, 0.2, 0.9, 0.1, 0.1, 2.7, which may explain the difference. In both, `search_index_lag_seconds` equalled the age of the run.
+
+## The final code
+
+`9505b1a3`, unused seed 123001, six senders, one run each, no violation. These machines lost far fewer cores than the earlier ones, so the rows above are no baseline for these.
+
+| Run | Collectors | Right | With partial answers | Refused | p50; p99 | Cores | GiB | Steal: collectors | Senders, then the client |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Healthy | 4 | 100% | 100% | 0 | 38; 100 ms | 16 | 3.5 | 0.0, 0.1, 0.8, 0.0 | 0.9, 0.0, 0.1, 1.0, 0.2, 0.3, 0.0 |
+| Healthy, a minute after one was killed | 3 | 99.7% | 99.7% | 0 | 29; 94 ms | 17 | 3.6 | 0.0, 0.0, 0.2 | 0.3, 0.0, 0.1, 0.2, 0.1, 0.0, 0.0 |
+| Storm | 8 | 19% | 53% | 7% | 0.9; 9.0 s | 48 | 4.8 | 0.2, 0.0, 0.1, 0.2, 0.8, 0.1, 0.9, 0.1 | 0.5, 0.2, 0.1, 0.6, 0.1, 0.3, 0.1 |
+| Storm | 15 | 78% | 90% | 0 | 0.2; 1.1 s | 71 | 5.5 | 0.2, 0.0, 0.1, 0.1, 0.1, 0.2, 0.6, 0.1, 0.1, 0.1, 0.1, 1.1, 0.1, 0.1, 0.4 | 1.0, 0.6, 0.1, 0.2, 0.0, 0.2, 0.0 |
+| 1,000 hosts, 5.1M messages/s | 15 | 99.7% | 99.7% | 0 | 91; 347 ms | 63 | 3.7 | 0.1, 0.0, 0.3, 0.3, 0.4, 0.0, 0.6, 0.1, 0.0, 0.9, 0.1, 1.8, 0.1, 0.1, 0.3 | 0.3, 0.1, 0.1, 0.3, 0.5, 0.0, 0.0 |
+| The minute of a centre's cut, from 60 s after its return | 4 + 4 | 99.7% | 99.7% | 0 | 54; 609 ms | 28 | 3.6 | 0.1, 0.0, 0.1, 0.1, 0.3, 0.1, 0.0, 0.5 | 0.5, 0.0, 0.1, 0.1, 0.0, 0.0, 0.0 |
+
+- On four healthy collectors, 34 windows of 2,000 messages took at most 0.97 s, and 22 fresh failures at most 3.5 s.
+- Three collectors carry the site with no slack: they skipped 4% of the decisions.
+- After the cut, `incidents` was still `partial` 54 s after the return, and complete with `search` after 99 s. The target is 60 s.
+- In both storms `search_index_lag_seconds` equalled the age of the run. On 15 collectors, `incidents` took 19 s and was `partial`.
+- With 15 collectors, 5.1M messages/s is not the limit, which was not found. More than 1,000 hosts were not run.
