@@ -14,6 +14,7 @@ from workload import SECOND, parse_time
 
 RETENTION_SECONDS = 12
 S3_PORT = 8333
+FIRST_GRPC_PORT = 20000
 
 
 class ArchiveSchedule(Schedule):
@@ -23,6 +24,8 @@ class ArchiveSchedule(Schedule):
         super().draw_options(seed)
         self.uses_s3 = self.random.random() < 0.5 and shutil.which("weed") is not None
         self.archive_directory = self.directory / "archive"
+        # SeaweedFS names sockets in /tmp after its gRPC ports, so concurrent seeds need their own despite their network namespaces.
+        self.grpc_port_flags = [f"-{name}.port.grpc={FIRST_GRPC_PORT + seed % 3000 * 4 + index}" for index, name in enumerate(("master", "volume", "filer", "s3"))]
 
     def describe(self) -> str:
         return f"{super().describe()} archive={'s3' if self.uses_s3 else 'directory'}"
@@ -41,7 +44,7 @@ class ArchiveSchedule(Schedule):
         self.s3_server = self.cluster.start_process("weed", [
             "weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.ip.bind=198.18.0.1", f"-s3.port={S3_PORT}",
             "-s3.port.iceberg=0", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=64", "-volume.minFreeSpace=10MiB",
-            "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"])
+            "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", *self.grpc_port_flags])
         wait_until(lambda: subprocess.run(["curl", "-fsm5", "--noproxy", "*", "-XPUT", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "test-access-key:test-secret-key",
                                            f"http://198.18.0.1:{S3_PORT}/evidence"], check=False, capture_output=True).returncode == 0, "the bucket is created")
 
