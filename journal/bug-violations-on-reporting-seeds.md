@@ -1,7 +1,7 @@
-# Violations on the seeds 120001 to 120008 (open)
+# Violations on the seeds 120001 to 120008
 
 **Found by** the measurement for docs/accuracy.md at `1760aab2`, in 3 of 624 workloads. `9cb19daf` has as many in each. The release `43e9737f`, with its own kilnsim, has the same violations in the same queries.
-The causes were found after the product was frozen, so nothing is fixed. These three seeds have now been studied, and are no longer unused.
+`failover-datagram` is fixed, and the other two are open. These three seeds have now been studied, and are no longer unused.
 
 | known issue | options of `kilnsim accuracy` | violation | fault of | answer |
 |---|---|---|---|---|
@@ -24,6 +24,9 @@ The code does not depend on the transport, but only UDP was seen.
 **Experiment.** A build that sets `Peer` only if the tap lacks the connection has no violation on this workload, and each of the three replies has the evidence of both taps. It was run on nothing else.
 It is probably not enough where a tap misses every segment of one holder in a tile, since `resolveConnection` then sees no handover.
 
+**Fix.** `mergeRecovered` keeps `Peer` only if the flow has a handover in that tile, so every other repair is unchanged. The case without a seen handover was not tried.
+`TestRecoveredDatagramOfAStandbyDoublesNoEarlierOne` failed without it. No independent tester has tried this fix.
+
 ## captured-duplicate
 
 **How it shows.** The tap of ctl-013 misses a `Request3Failed` at 2.4435 s, but holds its acknowledgement, and a spurious retransmission at 2.4492 s. The query is `--host ctl-013 --failures` from 2.445 to 2.457 s.
@@ -42,5 +45,5 @@ The scorer should not demand a gap for an unsent reply on a flow that was not bl
 
 ## Tests
 
-`tests/kilnsim/violations_test.go` marks each with `ExpectFailure`. `TestViolationsInAFailover` scores both workloads, and fails on another kind of violation or a higher count.
-Scoring the storm takes 79 s of processor time, so `TestHostFilterSelectsACapturedDuplicate` simulates it and asks only two queries. The two tests take 54 s together.
+`tests/kilnsim/violations_test.go` marks the open ones with `ExpectFailure`. `TestViolationsInAFailover` scores its workload, and fails on another kind of violation or a higher count.
+Scoring the storm takes 79 s of processor time, so `TestHostFilterSelectsACapturedDuplicate` simulates it and asks only two queries. The tests take 54 s together.

@@ -67,6 +67,11 @@ The fifth run was of `7b392ee0` on eight collectors, with a sender that was less
 
 ## On 24 cores, and what stands in the way
 
-docs/benchmarks.md has three alternating runs of `3b54a602` and `43e9737f` on unused seed 106001. They include the cost of all fixes so far. The healthy site takes 16.7 to 19.3 cores instead of 19.8 to 21.7, which is eight times the limit.
+There were three alternating runs of `3b54a602` and `43e9737f` on unused seed 106001. They include the cost of all fixes so far. The healthy site takes 16.7 to 19.3 cores instead of 19.8 to 21.7, which is eight times the limit.
 The storm is no better: 1 to 2% are right within 1 s, and 73 to 84% are refused, against 60 to 80%. It needs about 33 cores, and the deltas alone took 15 (bug-site-overload.md). Their profile and the solver's are flat: local changes gained about 4% and 2% (speed-deltas.md).
 So the order of work helps only where the cores suffice. The next gain must come from removing a stage's work: repairs that first fail at pending time, and the solving of earlier runs in each window.
+
+## What the last fixes cost
+
+docs/benchmarks.md now has three alternating runs of `9505b1a3` and `43e9737f` on unused seed 124001; the figures of `3b54a602` above are from the earlier runs. In the one pair with equal conditions, the healthy site took 14.0 cores against 15.5.
+That tenth is about the gain of `3b54a602`, so the later fixes cost no processor time that this benchmark can show. The storm is unchanged, and **its largest collector rose to 5.0 to 5.4 GiB**, from 4.7 to 4.9. The cause was not sought. limits.md has the final code on separate machines.

@@ -29,7 +29,6 @@ func TestViolationsInAFailover(t *testing.T) {
 		maxCount                       int
 	}{
 		{"unsent-reply", "signalling", "120003", score.LossNotReported, 3},
-		{"failover-datagram", "random", "120002", score.MessageInTwoTraces, 1},
 	} {
 		t.Run(test.issue, func(t *testing.T) {
 			command := kilnsim.NewCommand("accuracy", "--format", "json", "--scenarios", "failover",
@@ -55,6 +54,15 @@ func TestViolationsInAFailover(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The tap of ctl-012 misses a datagram of the standby in the tile in which it has also sent replies to the primary.
+func TestRecoveredDatagramOfAStandbyDoublesNoEarlierOne(t *testing.T) {
+	t.Parallel()
+	command := kilnsim.NewCommand("accuracy", "--scenarios", "failover", "--applications", "random", "--seeds", "120002", "--hosts", "18", "--queries", "100")
+	if output, err := limitProcessors(t, command).Output(); err != nil {
+		t.Errorf("kilnsim accuracy returned %v, expected no violation:\n%s", err, output)
 	}
 }
 

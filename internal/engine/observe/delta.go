@@ -21,7 +21,7 @@ import (
 // that belongs to other packets or to another decoder.
 
 // deltaRevision increases with every change to the encoding of a delta.
-const deltaRevision = 20
+const deltaRevision = 21
 
 // Lookahead is how far past the end of its tile an observation usually reads the packets of the host and its peers.
 const Lookahead = 2 * timeline.TileLength

@@ -238,7 +238,9 @@ func (r *repair) mergeRecovered(own *flow.Packets) *repairedPackets {
 		index, found := indexByFlow[segment.Flow]
 		if !found {
 			connection, source := own.FindConnection(segment.Flow).Clone(), segment.Source
-			connection.Flow, connection.Peer = segment.Flow, segment.peer
+			if connection.Flow = segment.Flow; !r.hasHandover(r.tile, segment.Flow) { // or else Peer is the earlier holder
+				connection.Peer = segment.peer
+			}
 			connection.Protocol, connection.SequenceUnit, connection.IsMulticast = source.Protocol, source.SequenceUnit, source.IsMulticast
 			index, indexByFlow[segment.Flow] = len(changed), len(changed)
 			changed, result.changedFlows = append(changed, connection), append(result.changedFlows, segment.Flow)

@@ -89,6 +89,11 @@ func (r *reader) listResolutions(tile timeline.Tile) []resolution {
 	return r.readResolved(tile).resolutions
 }
 
+// hasHandover reports whether the service address at the far end of tuple moves within tile.
+func (r *reader) hasHandover(tile timeline.Tile, tuple wire.Flow) bool {
+	return slices.ContainsFunc(r.listResolutions(tile), func(resolved resolution) bool { return resolved.handoverTime != 0 && resolved.flow == tuple })
+}
+
 // applyResolutions returns captured, or a copy with the Flow and Peer of resolutions. A tap on both sides of a translation holds
 // a connection twice, and the translated one then loses its packets. So does a misattributed one.
 func applyResolutions(captured *flow.Packets, resolutions []resolution) *flow.Packets {
